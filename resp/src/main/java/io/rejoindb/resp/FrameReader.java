@@ -1,0 +1,139 @@
+package io.rejoindb.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads lines and bulk payloads that may be split over any number of buffers. Each input byte is
+ * consumed once, and memory grows with the bytes received, not with a declared length.
+ */
+final class FrameReader {
+  static final int MAX_LINE_BYTES = 64 << 10;
+  private static final int INITIAL_LINE_BYTES = 32;
+  private static final int TERMINATOR_BYTES = 2;
+  private static final byte[] EMPTY = new byte[0];
+
+  private byte[] line = new byte[INITIAL_LINE_BYTES];
+  private int lineLength;
+  private boolean isLineComplete;
+
+  private byte[] payload = EMPTY;
+
+  /** Bytes consumed of the current payload, including its CRLF terminator. */
+  private long payloadOffset;
+
+  /** Consumes input up to the next LF, and returns whether the line is complete. */
+  boolean readLine(ByteBuf in) {
+    if (isLineComplete) {
+      isLineComplete = false;
+      lineLength = 0;
+    }
+    int end = in.writerIndex();
+    for (int index = in.readerIndex(); index < end; index++) {
+      byte value = in.getByte(index);
+      if (value == '\n') {
+        in.readerIndex(index + 1);
+        if (lineLength > 0 && line[lineLength - 1] == '\r') {
+          lineLength--;
+        }
+        isLineComplete = true;
+        return true;
+      }
+      if (lineLength == line.length) {
+        growLine();
+      }
+      line[lineLength++] = value;
+    }
+    in.readerIndex(end);
+    return false;
+  }
+
+  private void growLine() {
+    if (lineLength >= MAX_LINE_BYTES) {
+      throw new RespProtocolException("line exceeds " + MAX_LINE_BYTES + " bytes");
+    }
+    line = Arrays.copyOf(line, lineLength * 2);
+  }
+
+  /** Returns the first byte of the line, or 0 if it is empty. */
+  char getLineType() {
+    return lineLength == 0 ? 0 : (char) (line[0] & 0xff);
+  }
+
+  byte[] copyLine() {
+    return Arrays.copyOf(line, lineLength);
+  }
+
+  /** Returns the line without its type byte. */
+  String getLineText() {
+    return new String(line, 1, lineLength - 1, UTF_8);
+  }
+
+  /** Parses the line after its type byte as a decimal number, named {@code field} in errors. */
+  long parseLineNumber(String field) {
+    boolean isNegative = lineLength > 1 && line[1] == '-';
+    int start = isNegative ? 2 : 1;
+    if (start >= lineLength) {
+      throw new RespProtocolException("invalid " + field);
+    }
+    try {
+      long negated = 0; // Long.MIN_VALUE has no positive counterpart.
+      for (int index = start; index < lineLength; index++) {
+        int digit = line[index] - '0';
+        if (digit < 0 || digit > 9) {
+          throw new RespProtocolException("invalid " + field);
+        }
+        negated = Math.subtractExact(Math.multiplyExact(negated, 10), digit);
+      }
+      return isNegative ? negated : Math.negateExact(negated);
+    } catch (ArithmeticException overflow) {
+      throw new RespProtocolException("invalid " + field);
+    }
+  }
+
+  /** Returns the payload once {@code length} bytes and a CRLF have arrived, otherwise null. */
+  byte @Nullable [] readPayload(ByteBuf in, int length) {
+    if (payloadOffset < length) {
+      int offset = (int) payloadOffset;
+      int count = Math.min(length - offset, in.readableBytes());
+      if (offset + count > payload.length) {
+        int capacity = (int) Math.min(length, 2L * (offset + count));
+        payload = offset == 0 ? new byte[capacity] : Arrays.copyOf(payload, capacity);
+      }
+      in.readBytes(payload, offset, count);
+      payloadOffset += count;
+    }
+    if (!readTerminator(in, length)) {
+      return null;
+    }
+    byte[] result = payload;
+    payload = EMPTY;
+    return result;
+  }
+
+  /** Discards a payload, and returns whether {@code length} bytes and a CRLF have arrived. */
+  boolean skipPayload(ByteBuf in, long length) {
+    if (payloadOffset < length) {
+      int count = (int) Math.min(length - payloadOffset, in.readableBytes());
+      in.skipBytes(count);
+      payloadOffset += count;
+    }
+    return readTerminator(in, length);
+  }
+
+  private boolean readTerminator(ByteBuf in, long length) {
+    while (in.isReadable()) {
+      if (in.readByte() != (payloadOffset == length ? '\r' : '\n')) {
+        throw new RespProtocolException("expected CRLF after a bulk string of length " + length);
+      }
+      if (++payloadOffset - length == TERMINATOR_BYTES) {
+        payloadOffset = 0;
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,206 @@
+package io.rejoindb.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reply in RESP3's type system. {@link #encode} maps types that RESP2 lacks as Valkey does. Byte
+ * arrays and lists are not copied, so the caller must not modify them afterwards.
+ */
+public sealed interface Reply {
+  Reply OK = new SimpleString("OK");
+
+  /** The null bulk string. */
+  Reply NULL = new Null(false);
+
+  /** The null array, which differs from {@link #NULL} only in RESP2. */
+  Reply NULL_ARRAY = new Null(true);
+
+  /** Appends this reply to {@code out}. */
+  void encode(ByteBuf out, RespVersion version);
+
+  static Reply simpleString(String text) {
+    return new SimpleString(text);
+  }
+
+  /** Returns an error whose {@code message} starts with its code, such as {@code ERR}. */
+  static Reply error(String message) {
+    return new SimpleError(message);
+  }
+
+  static Reply integer(long value) {
+    return new Int(value);
+  }
+
+  /** Returns a bulk string, or {@link #NULL} if {@code bytes} is null. */
+  static Reply bulk(byte @Nullable [] bytes) {
+    return bytes == null ? NULL : new Bulk(bytes, 0, bytes.length);
+  }
+
+  /** Returns a bulk string that is a view of a range of {@code bytes}. */
+  static Reply bulk(byte[] bytes, int offset, int length) {
+    return new Bulk(bytes, offset, length);
+  }
+
+  static Reply bulk(String text) {
+    return bulk(text.getBytes(UTF_8));
+  }
+
+  static Reply array(List<Reply> elements) {
+    return new Array(elements);
+  }
+
+  static Reply array(Reply... elements) {
+    return new Array(Arrays.asList(elements));
+  }
+
+  static Reply map(List<Reply> keysAndValues) {
+    return new Map(keysAndValues);
+  }
+
+  static Reply map(Reply... keysAndValues) {
+    return new Map(Arrays.asList(keysAndValues));
+  }
+
+  static Reply set(List<Reply> elements) {
+    return new Set(elements);
+  }
+
+  static Reply verbatim(String text) {
+    return new Verbatim(text);
+  }
+
+  /** A single line. CR and LF in {@code text} are encoded as spaces. */
+  record SimpleString(String text) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      RespEncoder.writeLine(out, '+', text);
+    }
+  }
+
+  /** An error. CR and LF in {@code message} are encoded as spaces. */
+  record SimpleError(String message) implements Reply {
+    /** Returns the first word of the message, such as {@code MOVED}. */
+    public String code() {
+      int spaceIndex = message.indexOf(' ');
+      return spaceIndex < 0 ? message : message.substring(0, spaceIndex);
+    }
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      RespEncoder.writeLine(out, '-', message);
+    }
+  }
+
+  /** A signed 64-bit integer. */
+  record Int(long value) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      RespEncoder.writeHeader(out, ':', value);
+    }
+  }
+
+  /** A binary string: {@code length} bytes of {@code array}, starting at {@code offset}. */
+  record Bulk(byte[] array, int offset, int length) implements Reply {
+    /** Returns the content, without a copy if it spans the whole array. */
+    public byte[] toBytes() {
+      return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    /** Returns the content decoded as UTF-8. */
+    public String toText() {
+      return new String(array, offset, length, UTF_8);
+    }
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      RespEncoder.writeBulk(out, '$', array, offset, length);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Bulk bulk && Arrays.equals(toBytes(), bulk.toBytes());
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(toBytes());
+    }
+
+    @Override
+    public String toString() {
+      return "Bulk[" + toText() + "]";
+    }
+  }
+
+  /** Plain text for display, such as the output of {@code INFO}. A bulk string in RESP2. */
+  record Verbatim(String text) implements Reply {
+    static final String FORMAT_PREFIX = "txt:";
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      boolean isResp3 = version == RespVersion.RESP3;
+      byte[] bytes = (isResp3 ? FORMAT_PREFIX + text : text).getBytes(UTF_8);
+      RespEncoder.writeBulk(out, isResp3 ? '=' : '$', bytes, 0, bytes.length);
+    }
+  }
+
+  /** The absence of a value. Use {@link #NULL} and {@link #NULL_ARRAY}. */
+  record Null(boolean isArray) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      if (version == RespVersion.RESP3) {
+        RespEncoder.writeLine(out, '_', "");
+      } else {
+        RespEncoder.writeHeader(out, isArray ? '*' : '$', -1);
+      }
+    }
+  }
+
+  /** An ordered sequence of replies. */
+  record Array(List<Reply> elements) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      encodeAggregate(out, version, '*', elements.size(), elements);
+    }
+  }
+
+  /** An unordered collection. An array in RESP2. */
+  record Set(List<Reply> elements) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      char type = version == RespVersion.RESP3 ? '~' : '*';
+      encodeAggregate(out, version, type, elements.size(), elements);
+    }
+  }
+
+  /** Alternating keys and values. A flat array in RESP2. */
+  record Map(List<Reply> keysAndValues) implements Reply {
+    public Map {
+      if (keysAndValues.size() % 2 != 0) {
+        throw new IllegalArgumentException("keysAndValues has odd size " + keysAndValues.size());
+      }
+    }
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      if (version == RespVersion.RESP3) {
+        encodeAggregate(out, version, '%', keysAndValues.size() / 2, keysAndValues);
+      } else {
+        encodeAggregate(out, version, '*', keysAndValues.size(), keysAndValues);
+      }
+    }
+  }
+
+  private static void encodeAggregate(
+      ByteBuf out, RespVersion version, char type, int count, List<Reply> elements) {
+    RespEncoder.writeHeader(out, type, count);
+    for (Reply element : elements) {
+      element.encode(out, version);
+    }
+  }
+}

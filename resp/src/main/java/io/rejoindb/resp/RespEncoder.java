@@ -1,0 +1,60 @@
+package io.rejoindb.resp;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+
+/** Writes RESP frames. For whole replies, see {@link Reply#encode}. */
+public final class RespEncoder {
+  private static final int CRLF = ('\r' << 8) | '\n';
+
+  private RespEncoder() {}
+
+  /** Appends a request: an array of bulk strings. */
+  public static void writeRequest(ByteBuf out, byte[]... arguments) {
+    writeArrayHeader(out, arguments.length);
+    for (byte[] argument : arguments) {
+      writeBulk(out, argument);
+    }
+  }
+
+  /** Appends the header of an array. The caller appends {@code elementCount} elements next. */
+  public static void writeArrayHeader(ByteBuf out, int elementCount) {
+    writeHeader(out, '*', elementCount);
+  }
+
+  /** Appends a bulk string. */
+  public static void writeBulk(ByteBuf out, byte[] bytes) {
+    writeBulk(out, '$', bytes, 0, bytes.length);
+  }
+
+  static void writeBulk(ByteBuf out, char type, byte[] bytes, int offset, int length) {
+    writeHeader(out, type, length);
+    out.writeBytes(bytes, offset, length);
+    out.writeShort(CRLF);
+  }
+
+  static void writeLine(ByteBuf out, char type, String text) {
+    out.writeByte(type);
+    ByteBufUtil.writeUtf8(out, text.replace('\r', ' ').replace('\n', ' '));
+    out.writeShort(CRLF);
+  }
+
+  static void writeHeader(ByteBuf out, char type, long value) {
+    out.writeByte(type);
+    if (value >= 0 && value <= Integer.MAX_VALUE) {
+      writeDigits(out, (int) value);
+    } else {
+      out.writeCharSequence(Long.toString(value), US_ASCII);
+    }
+    out.writeShort(CRLF);
+  }
+
+  private static void writeDigits(ByteBuf out, int value) {
+    if (value >= 10) {
+      writeDigits(out, value / 10);
+    }
+    out.writeByte('0' + value % 10);
+  }
+}
