@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.Set;
 /** A file of a {@link LocalDisk}. Data passes through an aligned buffer of the calling thread. */
 final class LocalFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  private static final OpenOption DIRECT = findDirectOption();
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
@@ -47,12 +47,22 @@ final class LocalFile implements DiskFile {
 
   private static FileChannel openDirect(Path path, Set<OpenOption> options) throws IOException {
     Set<OpenOption> directOptions = new HashSet<>(options);
-    directOptions.add(ExtendedOpenOption.DIRECT);
+    directOptions.add(DIRECT);
     try {
       return FileChannel.open(path, directOptions);
     } catch (IOException | UnsupportedOperationException unsupported) {
       // Some file systems (tmpfs before Linux 6.6) reject O_DIRECT. Any other failure recurs here.
       return FileChannel.open(path, options);
+    }
+  }
+
+  /** O_DIRECT is exported by jdk.unsupported; a direct reference is an unsuppressible warning. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException missing) {
+      throw new LinkageError("the JDK has no ExtendedOpenOption.DIRECT", missing);
     }
   }
 
