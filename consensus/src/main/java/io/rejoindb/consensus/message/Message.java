@@ -1,0 +1,83 @@
+package io.rejoindb.consensus.message;
+
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The body of an {@link Envelope}. */
+public sealed interface Message {
+  /** Asks for an {@link Announcement} that echoes {@code probeNumber}. */
+  record Probe(long probeNumber) implements Message {}
+
+  /**
+   * The sender's report, sent on connecting, on change and periodically. To a leader, the report of
+   * a process that holds no seat is a request to join.
+   *
+   * @param sequence increases with each announcement of the sender
+   * @param probeNumber the probe that this answers, or 0
+   */
+  record Announcement(long sequence, long probeNumber, Report report) implements Message {}
+
+  /** Shows a zombie the membership that supersedes it: a committed one, or a recovery's K. */
+  record Supersession(MembershipEntry membership, boolean committed, LogPosition lastPosition)
+      implements Message {}
+
+  /** Asks for a vote in {@code term}. A pre-vote changes no state. */
+  record VoteRequest(boolean preVote, Term term, LogPosition lastPosition) implements Message {}
+
+  record VoteResponse(boolean preVote, Term term, boolean granted) implements Message {}
+
+  /** Tells a caught-up voter to start an election at once. */
+  record TimeoutNow() implements Message {}
+
+  /** Replicates {@code entries} after {@code previous}. Without entries it is a heartbeat. */
+  record Append(LogPosition previous, List<LogEntry> entries, LogIndex commitIndex, long readRound)
+      implements Message {}
+
+  /**
+   * A witness's counterpart of {@link Append}. A membership is null if the witness has it already.
+   *
+   * @param position of the leader's term and held by a majority of the data voters; null if none is
+   */
+  record WitnessUpdate(
+      @Nullable LogPosition position,
+      @Nullable MembershipEntry membership,
+      LogIndex commitIndex,
+      @Nullable MembershipEntry committedMembership,
+      long readRound)
+      implements Message {}
+
+  /**
+   * Answers an {@link Append} or a {@link WitnessUpdate}.
+   *
+   * @param matchIndex the sender durably holds the leader's log up to here
+   * @param readRound the highest round received in this term
+   * @param mismatch set if the sender's log lacks the append's {@code previous}
+   */
+  record AppendResponse(
+      LogIndex matchIndex, LogIndex commitIndex, long readRound, @Nullable Mismatch mismatch)
+      implements Message {}
+
+  /** The rejected {@code previous} index, and the last position that may still match. */
+  record Mismatch(LogIndex rejectedIndex, LogPosition hint) {}
+
+  /**
+   * Tells a process that lacks the leader's {@code base} to fetch a snapshot from {@code source}.
+   */
+  record SnapshotOffer(Peer source, LogPosition base) implements Message {}
+
+  /**
+   * A recovery's request to the process with {@code generation} for a promise in the sender's term.
+   */
+  record Prepare(GenerationId generation, LogPosition lastPosition) implements Message {}
+
+  /** Grants a {@link Prepare}. The report names the generation that was opened for it. */
+  record Promise(Report report) implements Message {}
+}

@@ -1,0 +1,80 @@
+package io.rejoindb.consensus.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member persists for one group besides the log. It is always saved whole and atomically.
+ *
+ * @param history null on an empty volume
+ * @param generations the generation ids back to the last one known to be committed, oldest first
+ * @param votedFor the candidate or coordinator that has this member's vote in {@code term}
+ * @param plan a bootstrap plan whose first entry may not be in the log yet
+ * @param witnessRecord null except on a witness
+ */
+public record DurableState(
+    @Nullable History history,
+    List<GenerationId> generations,
+    Term term,
+    @Nullable GenerationId votedFor,
+    @Nullable BootstrapPlan plan,
+    List<LossDeclaration> declarations,
+    @Nullable WitnessRecord witnessRecord) {
+  public static final DurableState EMPTY =
+      new DurableState(null, List.of(), Term.ZERO, null, null, List.of(), null);
+
+  /**
+   * Bounds the list in a crash loop. Forgetting a generation can only make a volume non-matching.
+   */
+  public static final int MAX_GENERATION_COUNT = 256;
+
+  public DurableState {
+    generations = List.copyOf(generations);
+    declarations = List.copyOf(declarations);
+  }
+
+  /** Appends {@code id} to the generation list. */
+  public DurableState withNewGeneration(GenerationId id) {
+    List<GenerationId> extended = new ArrayList<>(generations);
+    extended.add(id);
+    if (extended.size() > MAX_GENERATION_COUNT) {
+      extended.remove(MAX_GENERATION_COUNT / 2);
+    }
+    return withGenerations(extended);
+  }
+
+  /** Returns the state of a volume whose data was set aside: it matches no membership. */
+  public DurableState withoutData() {
+    return EMPTY.withVote(term, votedFor);
+  }
+
+  public DurableState withGenerations(List<GenerationId> newGenerations) {
+    return new DurableState(
+        history, newGenerations, term, votedFor, plan, declarations, witnessRecord);
+  }
+
+  public DurableState withHistory(History newHistory) {
+    return new DurableState(
+        newHistory, generations, term, votedFor, plan, declarations, witnessRecord);
+  }
+
+  public DurableState withVote(Term newTerm, @Nullable GenerationId candidate) {
+    return new DurableState(
+        history, generations, newTerm, candidate, plan, declarations, witnessRecord);
+  }
+
+  public DurableState withPlan(@Nullable BootstrapPlan newPlan) {
+    return new DurableState(
+        history, generations, term, votedFor, newPlan, declarations, witnessRecord);
+  }
+
+  public DurableState withDeclarations(List<LossDeclaration> newDeclarations) {
+    return new DurableState(
+        history, generations, term, votedFor, plan, newDeclarations, witnessRecord);
+  }
+
+  public DurableState withWitnessRecord(WitnessRecord newRecord) {
+    return new DurableState(history, generations, term, votedFor, plan, declarations, newRecord);
+  }
+}

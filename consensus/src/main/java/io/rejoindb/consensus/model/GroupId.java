@@ -1,0 +1,20 @@
+package io.rejoindb.consensus.model;
+
+/** The number of a replica group within its cluster, from 0. */
+public record GroupId(int value) implements Comparable<GroupId> {
+  public GroupId {
+    if (value < 0) {
+      throw new IllegalArgumentException("group id must not be negative: " + value);
+    }
+  }
+
+  @Override
+  public int compareTo(GroupId other) {
+    return Integer.compare(value, other.value);
+  }
+
+  @Override
+  public String toString() {
+    return Integer.toString(value);
+  }
+}

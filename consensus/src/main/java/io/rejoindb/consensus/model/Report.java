@@ -1,0 +1,71 @@
+package io.rejoindb.consensus.model;
+
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process says about itself and its volume.
+ *
+ * @param generations the volume's generation list; the last is the current generation
+ * @param admittedAt the latest committed membership that names a generation opened by the process
+ * @param planId the history id of an installed bootstrap plan
+ * @param leader the leader that the process hears from, which may be its own name
+ */
+public record Report(
+    MemberKind kind,
+    VolumeUse volumeUse,
+    Address address,
+    @Nullable History history,
+    List<GenerationId> generations,
+    Term term,
+    LogPosition lastPosition,
+    @Nullable LogPosition admittedAt,
+    @Nullable HistoryId planId,
+    @Nullable MemberName leader,
+    List<LossDeclaration> declarations,
+    Set<Flag> flags) {
+
+  /** A yes-or-no property of the process. The order is part of the wire format. */
+  public enum Flag {
+    /** Its current generation is admitted, and a voter in its durable log. */
+    PROVEN,
+    /** It is the leader of {@code term}. */
+    LEADING,
+    /** Its volume matches the membership in its own log, so it can coordinate a recovery. */
+    CAN_COORDINATE,
+    /** It takes part in a recovery's Prepare that has not timed out. */
+    PREPARING,
+    /** It announced its shutdown. */
+    LEAVING,
+    /** A write to its volume has not completed in time. */
+    STALLED,
+    /** It has run long enough for its code to be compiled and its caches to be filled. */
+    WARM
+  }
+
+  public Report {
+    generations = List.copyOf(generations);
+    declarations = List.copyOf(declarations);
+    flags =
+        Collections.unmodifiableSet(
+            flags.isEmpty() ? EnumSet.noneOf(Flag.class) : EnumSet.copyOf(flags));
+    if (generations.isEmpty()) {
+      throw new IllegalArgumentException("a report must list a generation");
+    }
+  }
+
+  public GenerationId generation() {
+    return generations.getLast();
+  }
+
+  public boolean has(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  public boolean hasHistory(History expected) {
+    return history != null && history.id().equals(expected.id());
+  }
+}

@@ -1,0 +1,91 @@
+package io.rejoindb.consensus.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's part of a membership.
+ *
+ * @param generation the generation admitted last; null if the member was never admitted
+ * @param vacant whether the seat names no process. A vacant {@code VOTER} is a placeholder.
+ * @param lastVoterGeneration for a non-voter, the generation with which the member last voted
+ */
+public record Seat(
+    MemberName name,
+    MemberKind kind,
+    Role role,
+    @Nullable Generation generation,
+    boolean vacant,
+    @Nullable GenerationId lastVoterGeneration,
+    @Nullable Address address) {
+
+  /** Creates the seat of a member that has never been admitted. */
+  public static Seat createAbsent(MemberName name, MemberKind kind) {
+    return new Seat(name, kind, Role.ABSENT, null, true, null, null);
+  }
+
+  public boolean isVoter() {
+    return role == Role.VOTER;
+  }
+
+  public boolean isAbsent() {
+    return role == Role.ABSENT;
+  }
+
+  public boolean isWitness() {
+    return kind == MemberKind.WITNESS;
+  }
+
+  public boolean isPlaceholder() {
+    return isVoter() && vacant;
+  }
+
+  /** Returns whether a process with exactly this generation occupies the seat. */
+  public boolean isHeldBy(GenerationId id) {
+    return !vacant && !isAbsent() && generation != null && generation.id().equals(id);
+  }
+
+  /** Returns whether the seat's generation is one of {@code generations}. */
+  public boolean isListedIn(List<GenerationId> generations) {
+    return generation != null && generations.contains(generation.id());
+  }
+
+  /**
+   * Returns whether a volume that lists {@code generations} matches this seat. Nothing that a
+   * learner acknowledged was counted, so the volume of the last voter is as good as the learner's.
+   */
+  public boolean isMatchedBy(List<GenerationId> generations) {
+    return isListedIn(generations)
+        || (lastVoterGeneration != null && generations.contains(lastVoterGeneration));
+  }
+
+  /** Returns this seat with the same process in {@code newRole}. */
+  public Seat withRole(Role newRole) {
+    return new Seat(
+        name, kind, newRole, generation, vacant, getLastVoterGenerationFor(newRole), address);
+  }
+
+  /** Returns this seat naming no process. */
+  public Seat vacate() {
+    return new Seat(name, kind, role, generation, true, lastVoterGeneration, address);
+  }
+
+  /** Returns this seat in {@code newRole}, held by {@code id} under the next generation number. */
+  public Seat admit(Role newRole, GenerationId id, Address newAddress) {
+    Generation admitted = new Generation(id, generation == null ? 1 : generation.number() + 1);
+    return new Seat(
+        name, kind, newRole, admitted, false, getLastVoterGenerationFor(newRole), newAddress);
+  }
+
+  private @Nullable GenerationId getLastVoterGenerationFor(Role newRole) {
+    if (newRole == Role.VOTER) {
+      return null;
+    }
+    return isVoter() && generation != null ? generation.id() : lastVoterGeneration;
+  }
+
+  @Override
+  public String toString() {
+    return name + " " + role + (vacant || generation == null ? " vacant" : " " + generation);
+  }
+}

@@ -1,0 +1,34 @@
+package io.rejoindb.consensus.model;
+
+import java.time.Duration;
+
+/**
+ * The core's timeouts, in nanoseconds. None affects safety.
+ *
+ * @param heartbeatInterval how often a leader contacts each follower
+ * @param electionTimeout the silence after which a peer counts as unresponsive. Elections start
+ *     after up to a third more.
+ * @param hedgeDelay how long a leader waits for the quickest quorum before it asks every voter
+ * @param storageTimeout how long a write may take before the volume counts as stalled
+ * @param witnessDelay how long a recovery waits for all data members before it relies on a witness
+ * @param absenceTimeout how long a silent member keeps its role
+ * @param warmUpTime how long a process runs before it is preferred as a new leader
+ */
+public record Timing(
+    long heartbeatInterval,
+    long electionTimeout,
+    long hedgeDelay,
+    long storageTimeout,
+    long witnessDelay,
+    long absenceTimeout,
+    long warmUpTime) {
+  public static final Timing DEFAULT =
+      new Timing(
+          Duration.ofMillis(50).toNanos(),
+          Duration.ofMillis(300).toNanos(),
+          Duration.ofMillis(4).toNanos(),
+          Duration.ofSeconds(2).toNanos(),
+          Duration.ofSeconds(3).toNanos(),
+          Duration.ofMinutes(5).toNanos(),
+          Duration.ofSeconds(10).toNanos());
+}

@@ -1,0 +1,10 @@
+package io.rejoindb.consensus.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** All that a witness knows of the log: one position, with its membership and commit index. */
+public record WitnessRecord(
+    LogPosition position,
+    MembershipEntry membership,
+    LogIndex commitIndex,
+    @Nullable MembershipEntry committedMembership) {}

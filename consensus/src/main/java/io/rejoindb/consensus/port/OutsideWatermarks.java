@@ -1,0 +1,15 @@
+package io.rejoindb.consensus.port;
+
+import io.rejoindb.consensus.model.Watermark;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The positions that replicas of other groups remember this group to have committed. */
+public interface OutsideWatermarks {
+  /**
+   * Asks some of them. {@code onFetched} runs once, as soon as all have answered or failed, and
+   * within {@code timeout} with the answers so far.
+   */
+  void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched);
+}

@@ -1,0 +1,11 @@
+package io.rejoindb.consensus.port;
+
+import java.util.random.RandomGenerator;
+
+/** Everything outside the core. {@code random} draws generation ids, so it must not repeat. */
+public record Ports(
+    Network network,
+    ReplicaStorage storage,
+    OutsideWatermarks watermarks,
+    ReplicaListener listener,
+    RandomGenerator random) {}

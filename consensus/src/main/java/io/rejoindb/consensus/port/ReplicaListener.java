@@ -1,0 +1,21 @@
+package io.rejoindb.consensus.port;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import org.jspecify.annotations.Nullable;
+
+/** What the core tells its host. */
+public interface ReplicaListener {
+  /** This replica leads, and accepts proposals and reads under {@code session}. */
+  void onServingStarted(ServingSession session);
+
+  /** The session has ended. Its proposals still get their outcomes. */
+  void onServingStopped();
+
+  /** The serving leader that clients should be sent to has changed; null if none is known. */
+  void onLeaderChanged(@Nullable LeaderHint leader);
+
+  void onEvent(ReplicaEvent event);
+
+  /** The core has stopped for good and ignores all further calls. */
+  void onStopped(StopReason reason, String detail);
+}

@@ -1,0 +1,56 @@
+package io.rejoindb.consensus.port;
+
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Peer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volume and the state machine. {@link #saveState}, {@link #appendEntries} and {@link
+ * #installImage} become durable in call order, and their callbacks run in that order. If a write
+ * fails, no further callback runs. A witness uses only {@link #saveState}.
+ */
+public interface ReplicaStorage {
+  void saveState(DurableState state, Runnable onDurable);
+
+  /** Appends consecutive entries, first removing any at or after the first one's index. */
+  void appendEntries(List<LogEntry> entries, Runnable onDurable);
+
+  /**
+   * Reads durable entries from {@code firstIndex} to at most {@code lastIndex}, stopping after the
+   * one that reaches {@code maxByteCount}. The result is empty if the first is no longer in the
+   * log. The core checks the result against its terms, so a read may race with a truncation.
+   */
+  void readEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead);
+
+  /** Applies committed, durable entries to the state machine. Calls complete in order. */
+  void applyEntries(List<LogEntry> entries, Runnable onApplied);
+
+  /**
+   * Asks that compaction keep the entries from {@code firstIndex} on, up to the storage's own size
+   * bound, because a peer is catching up; null lifts the request. The storage compacts by itself
+   * and reports it through {@code Replica.onLogCompacted}.
+   */
+  void retainLog(@Nullable LogIndex firstIndex);
+
+  /**
+   * Copies a recent checkpoint of {@code source}'s state machine to a staging area, with the log
+   * that follows it if {@code includeLog}. It replaces any earlier fetch or staged image. The
+   * result is empty if the transfer failed or made no progress for some seconds.
+   */
+  void fetchImage(Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged);
+
+  /** Cancels the fetch or drops the staged image. The core ignores a callback that still runs. */
+  void discardImage();
+
+  /**
+   * Atomically replaces the log and the state machine by the staged image, after all earlier writes
+   * and applies. The core submits no append or apply until the callback.
+   */
+  void installImage(Runnable onDurable);
+}

@@ -1,0 +1,53 @@
+package io.rejoindb.consensus.status;
+
+import io.rejoindb.consensus.model.MemberName;
+
+/**
+ * A decision worth a log line.
+ *
+ * @param member the member that the decision is about
+ */
+public record ReplicaEvent(Kind kind, MemberName member, String detail) {
+  /** What happened. */
+  public enum Kind {
+    ACTIVATED,
+    ELECTION_STARTED,
+    BECAME_LEADER,
+    STEPPED_DOWN,
+    TRANSFER_STARTED,
+    TRANSFER_TIMED_OUT,
+    /** The leader proposed a learner whose volume matches. */
+    JOINED_MATCHING,
+    /** The leader proposed a learner whose volume has the history but not the generation. */
+    JOINED_STALE,
+    /** The leader proposed a learner whose volume was empty. */
+    JOINED_EMPTY,
+    /** The leader replaced a responsive generation by a newcomer. */
+    DISPLACED,
+    PROMOTED,
+    DEMOTED,
+    MARKED_ABSENT,
+    MEMBER_REPLACED,
+    /** This process learned that its current generation is committed. */
+    ADMITTED,
+    /** This process became a proven voter. */
+    PROVEN,
+    LOG_TRUNCATED,
+    SNAPSHOT_FETCH_STARTED,
+    SNAPSHOT_INSTALLED,
+    RECOVERY_WAITING,
+    RECOVERY_PREPARE_STARTED,
+    RECOVERY_PROMISED,
+    RECOVERY_MEMBERSHIP_APPENDED,
+    RECOVERY_USED_PLACEHOLDER,
+    RECOVERY_USED_WITNESS,
+    RECOVERY_USED_DECLARATION,
+    LOG_COPY_STARTED,
+    LOG_COPY_INSTALLED,
+    DECLARED_LOST,
+    FORCED_RECOVERY,
+    CHECK_IN_STARTED,
+    STORAGE_STALLED,
+    STORAGE_RESUMED
+  }
+}

@@ -1,0 +1,26 @@
+package io.rejoindb.consensus.status;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.port.LeaderHint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A core's state at one moment.
+ *
+ * @param membership the latest membership in the log
+ * @param followers the processes that a leader replicates to; empty on any other replica
+ * @param obstacle set while no leader is known
+ */
+public record ReplicaStatus(
+    Report report,
+    @Nullable MembershipEntry membership,
+    LogPosition commitPosition,
+    LogIndex appliedIndex,
+    boolean serving,
+    @Nullable LeaderHint leader,
+    List<FollowerStatus> followers,
+    @Nullable RecoveryObstacle obstacle) {}
