@@ -1,0 +1,103 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configured address of each name: from the address file, else from the DNS template. Hosts are
+ * not resolved. Thread-safe; only {@link #open} and {@link #reload} touch the disk.
+ */
+public final class AddressBook {
+  private static final String NAME_PLACEHOLDER = "{name}";
+
+  private record FileVersion(@Nullable Object fileKey, FileTime modifiedTime, long size) {}
+
+  private final ClusterLayout layout;
+  private final @Nullable Path file;
+  private final String template;
+  private volatile Map<MemberName, Address> listedAddresses = Map.of();
+  private @Nullable FileVersion loadedVersion;
+
+  private AddressBook(ClusterLayout layout, @Nullable Path file, String template) {
+    this.layout = layout;
+    this.file = file;
+    this.template = template;
+  }
+
+  /**
+   * Reads the addresses of {@code config}.
+   *
+   * @param overrideFile the address file to use instead of the configured one, or null
+   */
+  public static AddressBook open(ClusterConfig config, @Nullable Path overrideFile) {
+    Path file = overrideFile != null ? overrideFile : config.findAddressFile().orElse(null);
+    var book = new AddressBook(config.getLayout(), file, config.get(Settings.ADDRESS_TEMPLATE));
+    book.reload();
+    return book;
+  }
+
+  public Optional<Address> findAddress(MemberName name) {
+    Address address = listedAddresses.get(name);
+    return address != null || template.isEmpty()
+        ? Optional.ofNullable(address)
+        : Optional.of(Ports.parseAddress(template.replace(NAME_PLACEHOLDER, name.value())));
+  }
+
+  /** Returns the known addresses of the layout's processes and of every other listed name. */
+  public Map<MemberName, Address> getAddresses() {
+    Map<MemberName, Address> addresses = new LinkedHashMap<>();
+    for (MemberName name : layout.getAllProcesses()) {
+      findAddress(name).ifPresent(address -> addresses.put(name, address));
+    }
+    addresses.putAll(listedAddresses);
+    return addresses;
+  }
+
+  /**
+   * Rereads the address file if it was modified, and returns whether an address changed.
+   *
+   * @throws ConfigException if the file is missing or invalid; the last addresses remain in use
+   */
+  public synchronized boolean reload() {
+    if (file == null) {
+      return false;
+    }
+    FileVersion version = readVersion(file);
+    if (version != null && version.equals(loadedVersion)) {
+      return false;
+    }
+    Map<MemberName, Address> previousAddresses = listedAddresses;
+    listedAddresses = AddressFile.readAddresses(file);
+    loadedVersion = version;
+    return !listedAddresses.equals(previousAddresses);
+  }
+
+  static String checkTemplate(String template) {
+    if (!template.isEmpty()) {
+      if (!template.contains(NAME_PLACEHOLDER)) {
+        throw new IllegalArgumentException("expected {name} in \"" + template + "\"");
+      }
+      Ports.parseAddress(template.replace(NAME_PLACEHOLDER, "name"));
+    }
+    return template;
+  }
+
+  private static @Nullable FileVersion readVersion(Path file) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return new FileVersion(
+          attributes.fileKey(), attributes.lastModifiedTime(), attributes.size());
+    } catch (IOException e) {
+      return null; // Reading the file reports the cause.
+    }
+  }
+}

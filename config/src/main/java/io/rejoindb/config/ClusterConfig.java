@@ -1,0 +1,161 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.Timing;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tomlj.Toml;
+import org.tomlj.TomlTable;
+
+/** A validated, immutable {@code cluster.toml}. Loading it reads no other file. */
+public final class ClusterConfig {
+  public static final String FILE_NAME = "cluster.toml";
+  static final String BOOTSTRAP_FILE_NAME = "bootstrap.toml";
+
+  private final Path file;
+  private final TomlTable table;
+  private final ClusterId clusterId;
+  private final ClusterLayout layout;
+
+  private ClusterConfig(Path file, TomlTable table) {
+    this.file = file;
+    this.table = table;
+    get(Settings.FORMAT);
+    rejectUnknownKeys();
+    Settings.getAll().forEach(this::get);
+    clusterId = get(Settings.CLUSTER_ID);
+    layout = readLayout();
+  }
+
+  /**
+   * Reads and validates {@code file}.
+   *
+   * @throws ConfigException with the file, the line and the cause
+   */
+  public static ClusterConfig load(Path file) {
+    Path absoluteFile = file.toAbsolutePath();
+    return new ClusterConfig(absoluteFile, TomlFiles.parseFile(absoluteFile));
+  }
+
+  /** Returns a setting's value or default. It parses on each call: keep it off request paths. */
+  public <T> T get(Setting<T> setting) {
+    Object value =
+        table.contains(setting.key()) ? table.get(setting.key()) : setting.defaultValue();
+    if (value == null) {
+      throw new ConfigException(file + ": the required setting " + setting.key() + " is missing");
+    }
+    try {
+      return setting.parser().apply(value);
+    } catch (IllegalArgumentException e) {
+      throw createError(setting, e);
+    }
+  }
+
+  public Path getFile() {
+    return file;
+  }
+
+  public ClusterId getClusterId() {
+    return clusterId;
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public Timing getTiming() {
+    return new Timing(
+        get(Settings.HEARTBEAT_INTERVAL).toNanos(),
+        get(Settings.ELECTION_TIMEOUT).toNanos(),
+        get(Settings.HEDGE_DELAY).toNanos(),
+        get(Settings.STORAGE_TIMEOUT).toNanos(),
+        get(Settings.WITNESS_DELAY).toNanos(),
+        get(Settings.ABSENCE_TIMEOUT).toNanos(),
+        get(Settings.WARM_UP_TIME).toNanos());
+  }
+
+  /** Returns the address file, or nothing if addresses come from the template alone. */
+  public Optional<Path> findAddressFile() {
+    return get(Settings.ADDRESS_FILE).isEmpty()
+        ? Optional.empty()
+        : Optional.of(resolvePath(Settings.ADDRESS_FILE));
+  }
+
+  public Path getBootstrapFile() {
+    return file.resolveSibling(BOOTSTRAP_FILE_NAME);
+  }
+
+  public Secrets getSecrets() {
+    return new Secrets(resolvePath(Settings.SECRETS_DIRECTORY));
+  }
+
+  /** Returns whether clients of a listener must authenticate; beyond loopback they always must. */
+  public boolean isAuthenticationRequired(boolean listensOnLoopback) {
+    return !listensOnLoopback || get(Settings.REQUIRE_AUTHENTICATION);
+  }
+
+  /** Returns the TLS files, or nothing if TLS is off. */
+  public Optional<TlsFiles> findTlsFiles() {
+    if (!get(Settings.TLS_ENABLED)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new TlsFiles(
+            resolvePath(Settings.TLS_CERTIFICATE_FILE),
+            resolvePath(Settings.TLS_PRIVATE_KEY_FILE),
+            resolvePath(Settings.TLS_CA_FILE)));
+  }
+
+  private Path resolvePath(Setting<String> setting) {
+    return file.resolveSibling(get(setting));
+  }
+
+  private ClusterLayout readLayout() {
+    try {
+      return new ClusterLayout(
+          get(Settings.CLUSTER_NAME),
+          get(Settings.GROUP_COUNT),
+          get(Settings.GROUP_SIZE),
+          get(Settings.WITNESSES_PER_GROUP));
+    } catch (IllegalArgumentException e) {
+      throw createError(Settings.WITNESSES_PER_GROUP, e);
+    }
+  }
+
+  private ConfigException createError(Setting<?> setting, IllegalArgumentException cause) {
+    return TomlFiles.createKeyError(
+        file,
+        table,
+        List.of(setting.key().split("\\.", -1)),
+        setting.key() + ": " + cause.getMessage());
+  }
+
+  private void rejectUnknownKeys() {
+    List<String> knownKeys = Settings.getAll().stream().map(Setting::key).toList();
+    for (List<String> keyPath : table.keyPathSet()) {
+      String key = Toml.joinKeyPath(keyPath);
+      if (!knownKeys.contains(key)) {
+        throw TomlFiles.createKeyError(
+            file,
+            table,
+            keyPath,
+            "unknown setting " + key + "; the most similar is " + findMostSimilar(key, knownKeys));
+      }
+    }
+  }
+
+  /** Ranks by the share of character pairs in common, which tolerates typos and a wrong table. */
+  private static String findMostSimilar(String key, List<String> candidates) {
+    return Collections.max(
+        candidates,
+        Comparator.comparingDouble(candidate ->
+            IntStream.range(0, key.length() - 1)
+                    .filter(index -> candidate.contains(key.substring(index, index + 2)))
+                    .count()
+                / (double) (key.length() + candidate.length())));
+  }
+}

@@ -1,0 +1,79 @@
+package io.rejoindb.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Checks client passwords against a file of {@code USER SHA256-HEX} lines. A user may have several
+ * lines, so that a password can be rotated.
+ *
+ * <p>Passwords are 256 random bits, so a salt or a slow hash would add nothing.
+ */
+public final class PasswordHashes {
+  private static final String DEFAULT_USER_NAME = "default";
+  private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{64}");
+
+  private record Entry(AccessRole role, byte[] hash) {}
+
+  private final List<Entry> entries;
+
+  private PasswordHashes(List<Entry> entries) {
+    this.entries = entries;
+  }
+
+  static PasswordHashes load(Path file) {
+    return new PasswordHashes(
+        TextFiles.splitRows(TextFiles.readSecretText(file)).stream()
+            .map(row -> parseEntry(file, row))
+            .toList());
+  }
+
+  static String formatLine(AccessRole role, String password) {
+    String hash = HexFormat.of().formatHex(hashPassword(password.getBytes(UTF_8)));
+    return role.getUserName() + " " + hash + "\n";
+  }
+
+  /** Returns the role that has {@code password}, for {@code AUTH password}. */
+  public Optional<AccessRole> authenticate(byte[] password) {
+    return authenticate(DEFAULT_USER_NAME, password);
+  }
+
+  /** Returns the role of {@code userName} if it has {@code password}; "default" is any user. */
+  public Optional<AccessRole> authenticate(String userName, byte[] password) {
+    byte[] hash = hashPassword(password);
+    return entries.stream()
+        .filter(entry -> MessageDigest.isEqual(entry.hash(), hash))
+        .map(Entry::role)
+        .filter(role -> userName.equals(DEFAULT_USER_NAME) || userName.equals(role.getUserName()))
+        .findFirst();
+  }
+
+  private static Entry parseEntry(Path file, TextFiles.Row row) {
+    Optional<AccessRole> role = AccessRole.findByUserName(row.fields().getFirst());
+    if (role.isEmpty()
+        || row.fields().size() != 2
+        || !HASH.matcher(row.fields().get(1)).matches()) {
+      // The line is not quoted: it may hold a password instead of a hash.
+      throw ConfigException.atLine(
+          file,
+          row.lineNumber(),
+          "expected readonly, application or administrator, then a SHA-256 hash in hexadecimal");
+    }
+    return new Entry(role.get(), HexFormat.of().parseHex(row.fields().get(1)));
+  }
+
+  private static byte[] hashPassword(byte[] password) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(password);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
+  }
+}
