@@ -1,0 +1,92 @@
+package io.rejoindb.consensus.codec;
+
+import static io.rejoindb.consensus.codec.ValueCodec.readName;
+import static io.rejoindb.consensus.codec.ValueCodec.readPosition;
+import static io.rejoindb.consensus.codec.ValueCodec.writeName;
+import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+import java.util.List;
+
+/** Encodes log entries and memberships. */
+public final class EntryCodec {
+  private static final int DATA_ENTRY = 0;
+  private static final int MEMBERSHIP_ENTRY = 1;
+
+  private EntryCodec() {}
+
+  public static void writeEntries(Encoder out, List<LogEntry> entries) {
+    out.writeList(entries, EntryCodec::writeEntry);
+  }
+
+  public static List<LogEntry> readEntries(Decoder in) {
+    return in.readList(EntryCodec::readEntry);
+  }
+
+  public static void writeMembershipEntry(Encoder out, MembershipEntry entry) {
+    writePosition(out, entry.position());
+    writeMembership(out, entry.membership());
+  }
+
+  public static MembershipEntry readMembershipEntry(Decoder in) {
+    return new MembershipEntry(readPosition(in), readMembership(in));
+  }
+
+  public static void writeMembership(Encoder out, Membership membership) {
+    out.writeList(membership.seats(), EntryCodec::writeSeat);
+  }
+
+  public static Membership readMembership(Decoder in) {
+    return new Membership(in.readList(EntryCodec::readSeat));
+  }
+
+  private static void writeEntry(Encoder out, LogEntry entry) {
+    switch (entry) {
+      case DataEntry data -> {
+        out.writeByte(DATA_ENTRY);
+        writePosition(out, data.position());
+        out.writeBytes(data.payload());
+      }
+      case MembershipEntry membership -> {
+        out.writeByte(MEMBERSHIP_ENTRY);
+        writeMembershipEntry(out, membership);
+      }
+    }
+  }
+
+  private static LogEntry readEntry(Decoder in) {
+    int type = in.readByte();
+    return switch (type) {
+      case DATA_ENTRY -> new DataEntry(readPosition(in), in.readBytes());
+      case MEMBERSHIP_ENTRY -> readMembershipEntry(in);
+      default -> throw new MalformedDataException("unknown log entry type: " + type);
+    };
+  }
+
+  private static void writeSeat(Encoder out, Seat seat) {
+    writeName(out, seat.name());
+    out.writeEnum(seat.kind());
+    out.writeEnum(seat.role());
+    out.writeNullable(seat.generation(), ValueCodec::writeGeneration);
+    out.writeBoolean(seat.vacant());
+    out.writeNullable(seat.lastVoterGeneration(), ValueCodec::writeGenerationId);
+    out.writeNullable(seat.address(), ValueCodec::writeAddress);
+  }
+
+  private static Seat readSeat(Decoder in) {
+    return new Seat(
+        readName(in),
+        in.readEnum(MemberKind.values()),
+        in.readEnum(Role.values()),
+        in.readNullable(ValueCodec::readGeneration),
+        in.readBoolean(),
+        in.readNullable(ValueCodec::readGenerationId),
+        in.readNullable(ValueCodec::readAddress));
+  }
+}

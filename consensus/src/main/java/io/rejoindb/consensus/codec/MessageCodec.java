@@ -1,0 +1,208 @@
+package io.rejoindb.consensus.codec;
+
+import static io.rejoindb.consensus.codec.EntryCodec.readEntries;
+import static io.rejoindb.consensus.codec.EntryCodec.readMembershipEntry;
+import static io.rejoindb.consensus.codec.EntryCodec.writeEntries;
+import static io.rejoindb.consensus.codec.EntryCodec.writeMembershipEntry;
+import static io.rejoindb.consensus.codec.StateCodec.readReport;
+import static io.rejoindb.consensus.codec.StateCodec.writeReport;
+import static io.rejoindb.consensus.codec.ValueCodec.readGenerationId;
+import static io.rejoindb.consensus.codec.ValueCodec.readIndex;
+import static io.rejoindb.consensus.codec.ValueCodec.readPeer;
+import static io.rejoindb.consensus.codec.ValueCodec.readPosition;
+import static io.rejoindb.consensus.codec.ValueCodec.readTerm;
+import static io.rejoindb.consensus.codec.ValueCodec.writeGenerationId;
+import static io.rejoindb.consensus.codec.ValueCodec.writeIndex;
+import static io.rejoindb.consensus.codec.ValueCodec.writePeer;
+import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
+import static io.rejoindb.consensus.codec.ValueCodec.writeTerm;
+
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.message.Message.Announcement;
+import io.rejoindb.consensus.message.Message.Append;
+import io.rejoindb.consensus.message.Message.AppendResponse;
+import io.rejoindb.consensus.message.Message.Mismatch;
+import io.rejoindb.consensus.message.Message.Prepare;
+import io.rejoindb.consensus.message.Message.Probe;
+import io.rejoindb.consensus.message.Message.Promise;
+import io.rejoindb.consensus.message.Message.SnapshotOffer;
+import io.rejoindb.consensus.message.Message.Supersession;
+import io.rejoindb.consensus.message.Message.TimeoutNow;
+import io.rejoindb.consensus.message.Message.VoteRequest;
+import io.rejoindb.consensus.message.Message.VoteResponse;
+import io.rejoindb.consensus.message.Message.WitnessUpdate;
+import java.nio.ByteBuffer;
+
+/** Encodes peer messages: the version, the envelope's fields, a type, and the message's fields. */
+public final class MessageCodec {
+  /** The version of the wire format. A message of any other version is rejected. */
+  public static final int VERSION = 1;
+
+  /** The order is part of the wire format. */
+  private enum Type {
+    PROBE,
+    ANNOUNCEMENT,
+    SUPERSESSION,
+    VOTE_REQUEST,
+    VOTE_RESPONSE,
+    TIMEOUT_NOW,
+    APPEND,
+    WITNESS_UPDATE,
+    APPEND_RESPONSE,
+    SNAPSHOT_OFFER,
+    PREPARE,
+    PROMISE
+  }
+
+  private static final Type[] TYPES = Type.values();
+
+  private MessageCodec() {}
+
+  /** Returns the exact number of bytes that {@link #encode} writes. */
+  public static int getEncodedSize(Envelope envelope) {
+    return Encoder.computeSize(envelope, MessageCodec::writeEnvelope);
+  }
+
+  /** Writes {@code envelope} at the position of {@code buffer}. */
+  public static void encode(Envelope envelope, ByteBuffer buffer) {
+    Encoder.encode(envelope, MessageCodec::writeEnvelope, buffer);
+  }
+
+  /**
+   * Decodes the remaining bytes of {@code buffer} as one envelope.
+   *
+   * @throws MalformedDataException for any invalid input
+   */
+  public static Envelope decode(ByteBuffer buffer) {
+    return Decoder.decode(buffer, MessageCodec::readEnvelope);
+  }
+
+  private static void writeEnvelope(Encoder out, Envelope envelope) {
+    out.writeByte(VERSION);
+    out.writeNullable(envelope.historyId(), ValueCodec::writeHistoryId);
+    writeGenerationId(out, envelope.generation());
+    writeTerm(out, envelope.term());
+    writeMessage(out, envelope.message());
+  }
+
+  private static Envelope readEnvelope(Decoder in) {
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException("message version is " + version + ", expected " + VERSION);
+    }
+    return new Envelope(
+        in.readNullable(ValueCodec::readHistoryId),
+        readGenerationId(in),
+        readTerm(in),
+        readMessage(in));
+  }
+
+  private static void writeMessage(Encoder out, Message message) {
+    switch (message) {
+      case Append append -> {
+        out.writeEnum(Type.APPEND);
+        writePosition(out, append.previous());
+        writeEntries(out, append.entries());
+        writeIndex(out, append.commitIndex());
+        out.writeLong(append.readRound());
+      }
+      case AppendResponse response -> {
+        out.writeEnum(Type.APPEND_RESPONSE);
+        writeIndex(out, response.matchIndex());
+        writeIndex(out, response.commitIndex());
+        out.writeLong(response.readRound());
+        out.writeNullable(response.mismatch(), MessageCodec::writeMismatch);
+      }
+      case WitnessUpdate update -> {
+        out.writeEnum(Type.WITNESS_UPDATE);
+        out.writeNullable(update.position(), ValueCodec::writePosition);
+        out.writeNullable(update.membership(), EntryCodec::writeMembershipEntry);
+        writeIndex(out, update.commitIndex());
+        out.writeNullable(update.committedMembership(), EntryCodec::writeMembershipEntry);
+        out.writeLong(update.readRound());
+      }
+      case Probe probe -> {
+        out.writeEnum(Type.PROBE);
+        out.writeLong(probe.probeNumber());
+      }
+      case Announcement announcement -> {
+        out.writeEnum(Type.ANNOUNCEMENT);
+        out.writeLong(announcement.sequence());
+        out.writeLong(announcement.probeNumber());
+        writeReport(out, announcement.report());
+      }
+      case Supersession supersession -> {
+        out.writeEnum(Type.SUPERSESSION);
+        writeMembershipEntry(out, supersession.membership());
+        out.writeBoolean(supersession.committed());
+        writePosition(out, supersession.lastPosition());
+      }
+      case VoteRequest request -> {
+        out.writeEnum(Type.VOTE_REQUEST);
+        out.writeBoolean(request.preVote());
+        writeTerm(out, request.term());
+        writePosition(out, request.lastPosition());
+      }
+      case VoteResponse response -> {
+        out.writeEnum(Type.VOTE_RESPONSE);
+        out.writeBoolean(response.preVote());
+        writeTerm(out, response.term());
+        out.writeBoolean(response.granted());
+      }
+      case TimeoutNow _ -> out.writeEnum(Type.TIMEOUT_NOW);
+      case SnapshotOffer offer -> {
+        out.writeEnum(Type.SNAPSHOT_OFFER);
+        writePeer(out, offer.source());
+        writePosition(out, offer.base());
+      }
+      case Prepare prepare -> {
+        out.writeEnum(Type.PREPARE);
+        writeGenerationId(out, prepare.generation());
+        writePosition(out, prepare.lastPosition());
+      }
+      case Promise promise -> {
+        out.writeEnum(Type.PROMISE);
+        writeReport(out, promise.report());
+      }
+    }
+  }
+
+  private static Message readMessage(Decoder in) {
+    return switch (in.readEnum(TYPES)) {
+      case APPEND -> new Append(readPosition(in), readEntries(in), readIndex(in), in.readLong());
+      case APPEND_RESPONSE ->
+          new AppendResponse(
+              readIndex(in),
+              readIndex(in),
+              in.readLong(),
+              in.readNullable(MessageCodec::readMismatch));
+      case WITNESS_UPDATE ->
+          new WitnessUpdate(
+              in.readNullable(ValueCodec::readPosition),
+              in.readNullable(EntryCodec::readMembershipEntry),
+              readIndex(in),
+              in.readNullable(EntryCodec::readMembershipEntry),
+              in.readLong());
+      case PROBE -> new Probe(in.readLong());
+      case ANNOUNCEMENT -> new Announcement(in.readLong(), in.readLong(), readReport(in));
+      case SUPERSESSION ->
+          new Supersession(readMembershipEntry(in), in.readBoolean(), readPosition(in));
+      case VOTE_REQUEST -> new VoteRequest(in.readBoolean(), readTerm(in), readPosition(in));
+      case VOTE_RESPONSE -> new VoteResponse(in.readBoolean(), readTerm(in), in.readBoolean());
+      case TIMEOUT_NOW -> new TimeoutNow();
+      case SNAPSHOT_OFFER -> new SnapshotOffer(readPeer(in), readPosition(in));
+      case PREPARE -> new Prepare(readGenerationId(in), readPosition(in));
+      case PROMISE -> new Promise(readReport(in));
+    };
+  }
+
+  private static void writeMismatch(Encoder out, Mismatch mismatch) {
+    writeIndex(out, mismatch.rejectedIndex());
+    writePosition(out, mismatch.hint());
+  }
+
+  private static Mismatch readMismatch(Decoder in) {
+    return new Mismatch(readIndex(in), readPosition(in));
+  }
+}

@@ -1,0 +1,57 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The state machine that committed entries are applied to. It has no write-ahead log of its own:
+ * after a crash it reopens at an earlier {@link AppliedState}, and the log is replayed.
+ *
+ * <p>One thread at a time calls {@link #apply}; the other methods may run concurrently with it.
+ * Nothing runs concurrently with {@link #close}. Any method throws {@link CorruptDataException} for
+ * a failed checksum, and {@link io.rejoindb.storage.disk.DiskFullException} if it had no effect for
+ * lack of space and may be retried. Every other {@code IOException} is fatal.
+ */
+public interface StateStore extends Closeable {
+  /** Opens and checks stores. A store is a flat directory of files. */
+  interface Factory {
+    /**
+     * Opens the store in the existing {@code directory}, creating an empty store if it has none.
+     * When an image is installed, the previous store is closed and this is called again.
+     */
+    StateStore open(Disk disk, String directory) throws IOException;
+
+    /**
+     * Checks every checksum of a checkpoint or a closed store, without modifying {@code directory},
+     * and returns the state at which {@link #open} would open it.
+     */
+    AppliedState verify(Disk disk, String directory) throws IOException;
+  }
+
+  AppliedState getAppliedState();
+
+  /**
+   * Applies the entries that follow the applied position. The new {@link AppliedState} becomes
+   * durable atomically with their effects.
+   */
+  void apply(List<LogEntry> entries) throws IOException;
+
+  /** Returns an index up to which the applied entries survive a power loss. */
+  LogIndex getFlushedIndex() throws IOException;
+
+  /** Returns roughly the size of a checkpoint. */
+  long getSizeBytes() throws IOException;
+
+  /** Starts to make everything applied so far durable. It need not wait for that. */
+  void requestFlush() throws IOException;
+
+  /**
+   * Creates {@code directory}, whose parent exists, as a store that holds everything applied before
+   * the call. Its files do not change afterwards.
+   */
+  void checkpoint(String directory) throws IOException;
+}
