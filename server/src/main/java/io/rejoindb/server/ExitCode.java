@@ -1,0 +1,25 @@
+package io.rejoindb.server;
+
+/** Why a replica or witness process exited. */
+public enum ExitCode {
+  /** It was asked to stop, and did so in order. */
+  STOPPED(0),
+  /** The command line, the configuration or a secret is invalid. A restart does not help. */
+  INVALID_CONFIGURATION(2),
+  /** Another process holds this member's seat. The scheduler must not restart this one. */
+  SUPERSEDED(3),
+  /** The volume returned an I/O error, or was renamed, replaced or removed. */
+  VOLUME_FAILED(4),
+  /** An invariant was violated or the JVM ran out of memory. A restart is safe. */
+  INTERNAL_ERROR(70);
+
+  private final int value;
+
+  ExitCode(int value) {
+    this.value = value;
+  }
+
+  public int getValue() {
+    return value;
+  }
+}

@@ -1,0 +1,72 @@
+package io.rejoindb.server.node;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs events and keeps the recent ones. Thread-safe. Lines are written on a thread that exists
+ * only while there are some, so that a slow log file or a full pipe never blocks the caller.
+ */
+public final class EventLog {
+  static final int MAX_RECENT_EVENT_COUNT = 200;
+  private static final int MAX_UNWRITTEN_LINE_COUNT = 4096;
+
+  private final MemberName self;
+  private final Consumer<String> output;
+  private final Deque<LoggedEvent> recentEvents = new ArrayDeque<>();
+  private final ThreadPoolExecutor writer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_UNWRITTEN_LINE_COUNT),
+          Thread.ofPlatform().name("event-log").daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  public EventLog(MemberName self, Consumer<String> output) {
+    this.self = self;
+    this.output = output;
+  }
+
+  public void logEvent(GroupId group, ReplicaEvent event) {
+    addEvent(event.kind().name(), group, event.member(), event.detail());
+  }
+
+  public void logEvent(@Nullable GroupId group, LifecycleEvent kind, String detail) {
+    addEvent(kind.name(), group, self, detail);
+  }
+
+  /** Returns the last events, oldest first. */
+  public synchronized List<LoggedEvent> getRecentEvents() {
+    return List.copyOf(recentEvents);
+  }
+
+  /** Waits until the logged lines are written, and drops later ones. */
+  public void close(Duration timeout) throws InterruptedException {
+    writer.shutdown();
+    writer.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private synchronized void addEvent(
+      String kind, @Nullable GroupId group, MemberName member, String detail) {
+    Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
+    LoggedEvent event = new LoggedEvent(time, kind, group, member, detail);
+    if (recentEvents.size() == MAX_RECENT_EVENT_COUNT) {
+      recentEvents.removeFirst();
+    }
+    recentEvents.addLast(event);
+    writer.execute(() -> output.accept(event.formatLine()));
+  }
+}

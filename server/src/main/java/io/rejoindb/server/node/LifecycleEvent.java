@@ -1,0 +1,24 @@
+package io.rejoindb.server.node;
+
+/** The kinds of events that the process logs itself, besides those of its cores. */
+public enum LifecycleEvent {
+  LISTENING,
+  WAITING_FOR_PORT,
+  WAITING_FOR_LOCK,
+  DISK_FULL,
+  /** A new generation is durable, and the core starts. */
+  GENERATION_OPENED,
+  VOLUME_REFUSED,
+  /** The log of a refused volume is offered to the group that owns it. */
+  LOG_OFFERED,
+  /** The volume's data is corrupt. It is set aside and rebuilt from peers. */
+  VOLUME_CORRUPT,
+  VOLUME_FAILED,
+  HISTORY_REPLACED,
+  SUPERSEDED,
+  /** A connection attempt failed for a cause that an operator may need to fix. */
+  PEER_REJECTED,
+  ADDRESS_FILE_INVALID,
+  STOPPING,
+  EXITED
+}

@@ -1,0 +1,62 @@
+package io.rejoindb.server.node;
+
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.transport.PeerConnector;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A running replica or witness process. The handle outlives restarts of the cores, and exists
+ * before the first. Thread-safe; no method blocks.
+ */
+public interface NodeHandle {
+  ClusterConfig getConfig();
+
+  MemberName getName();
+
+  /** Returns the advertised host and base port. */
+  Address getAddress();
+
+  /** Returns the configured addresses, which the process rereads periodically. */
+  AddressBook getAddressBook();
+
+  /** Returns whether clients must authenticate. */
+  boolean isAuthenticationRequired();
+
+  /** Returns the event loop of the cores and of all peer connections. */
+  EventLoop getEventLoop();
+
+  PeerConnector getConnector();
+
+  NodeState getState();
+
+  /** Returns the one group of a replica, or all groups of a witness. */
+  List<GroupId> getGroups();
+
+  /** Returns the latest view of one of {@link #getGroups}. It costs one volatile read. */
+  GroupView getView(GroupId group);
+
+  /**
+   * Runs {@code listener} on the event loop after each change of a view. When a view starts or
+   * stops serving, the record service has already been told.
+   */
+  void addViewListener(Consumer<GroupView> listener);
+
+  /**
+   * Runs {@code action} on the event loop, as an event of the core of {@code group}, for example
+   * {@code Replica::getStatus}. The future fails with {@link CoreUnavailableException} if there is
+   * no such core at present.
+   */
+  <T> CompletableFuture<T> callCore(GroupId group, Function<Replica, T> action);
+
+  /** Returns the last events, oldest first. */
+  List<LoggedEvent> getRecentEvents();
+}

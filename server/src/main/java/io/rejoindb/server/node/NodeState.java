@@ -1,0 +1,25 @@
+package io.rejoindb.server.node;
+
+/**
+ * Where a process is in its life cycle.
+ *
+ * @param reason what an operator needs to know about the phase; empty if there is nothing to add
+ */
+public record NodeState(Phase phase, String reason) {
+  /** A core exists only in {@code RUNNING}, {@code REFUSED} and {@code STOPPING}. */
+  public enum Phase {
+    /** It opens, or reopens, its volume. */
+    STARTING,
+    /** Another process holds the volume's lock. */
+    WAITING_FOR_LOCK,
+    /** Another process listens on the client port or the peer port. */
+    WAITING_FOR_PORT,
+    /** The volume's file system has no free space for a new generation. */
+    DISK_FULL,
+    RUNNING,
+    /** The volume belongs to another member or cluster, and is left unmodified. */
+    REFUSED,
+    /** It was asked to stop. */
+    STOPPING
+  }
+}

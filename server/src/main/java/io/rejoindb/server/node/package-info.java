@@ -1,0 +1,2 @@
+/** The state of a running process, as client connections, gossip and HTTP see it. */
+package io.rejoindb.server.node;

@@ -1,0 +1,52 @@
+package io.rejoindb.server.transport;
+
+import io.rejoindb.consensus.model.ClusterId;
+import java.security.GeneralSecurityException;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Who this process is, and the cluster secret that proves it. One thread uses it at a time. */
+public final class Credentials {
+  private static final String ALGORITHM = "HmacSHA256";
+
+  private final ClusterId clusterId;
+  private final ProcessInfo self;
+  private final RandomGenerator random;
+  private final Mac mac;
+
+  /** Creates credentials whose nonces come from {@code random}, which must be unpredictable. */
+  public Credentials(ClusterId clusterId, ProcessInfo self, byte[] secret, RandomGenerator random) {
+    this.clusterId = clusterId;
+    this.self = self;
+    this.random = random;
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(secret, ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JVM does not provide " + ALGORITHM, e);
+    }
+  }
+
+  ClusterId getClusterId() {
+    return clusterId;
+  }
+
+  ProcessInfo getSelf() {
+    return self;
+  }
+
+  UUID drawNonce() {
+    return new UUID(random.nextLong(), random.nextLong());
+  }
+
+  /** Signs both hellos and the sender's side, so that a proof is valid in one direction only. */
+  byte[] computeProof(boolean senderInitiated, byte[] senderHello, byte[] receiverHello) {
+    mac.update((byte) (senderInitiated ? 1 : 0));
+    mac.update((byte) (senderHello.length >> 8));
+    mac.update((byte) senderHello.length);
+    mac.update(senderHello);
+    return mac.doFinal(receiverHello);
+  }
+}

@@ -1,0 +1,35 @@
+package io.rejoindb.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.util.List;
+
+/** Splits the stream into frames with a 32-bit length prefix. The limit rises on authentication. */
+final class FrameDecoder extends ByteToMessageDecoder {
+  static final int MAX_HANDSHAKE_FRAME_LENGTH = 2048;
+
+  private int maxFrameLength = MAX_HANDSHAKE_FRAME_LENGTH;
+
+  void setMaxFrameLength(int maxFrameLength) {
+    this.maxFrameLength = maxFrameLength;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
+    if (input.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    long frameLength = input.getUnsignedInt(input.readerIndex());
+    if (frameLength > maxFrameLength) {
+      input.skipBytes(input.readableBytes());
+      context.close();
+      throw new TooLongFrameException(
+          "frame length " + frameLength + " exceeds the limit of " + maxFrameLength + " bytes");
+    }
+    if (input.readableBytes() >= Integer.BYTES + frameLength) {
+      frames.add(input.skipBytes(Integer.BYTES).readRetainedSlice((int) frameLength));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.rejoindb.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.UUID;
+
+/**
+ * The first frame in each direction.
+ *
+ * @param recipient the name that the sender expects at the other end
+ * @param nonce the sender's challenge, new for each connection
+ */
+public record Hello(
+    Purpose purpose, ClusterId clusterId, ProcessInfo sender, MemberName recipient, UUID nonce) {
+  /** The version of everything that is sent over a peer connection. */
+  static final int PROTOCOL_VERSION = 1;
+
+  private static final int MAGIC = 0x524A4442; // "RJDB"
+
+  void encode(ByteBuf output) {
+    output.writeInt(MAGIC).writeShort(PROTOCOL_VERSION).writeByte(purpose.ordinal());
+    WireFields.writeName(output, sender.name());
+    WireFields.writeName(output, recipient);
+    WireFields.writeUuid(output, clusterId.value());
+    WireFields.writeUuid(output, sender.instanceId());
+    WireFields.writeAddress(output, sender.address());
+    WireFields.writeUuid(output, nonce);
+  }
+
+  /**
+   * Decodes a frame without its length prefix.
+   *
+   * @throws HandshakeException if the frame is malformed or has another protocol version
+   */
+  public static Hello decode(ByteBuf frame) throws HandshakeException {
+    try {
+      if (frame.readInt() != MAGIC) {
+        throw new HandshakeException(Rejection.MALFORMED_FRAME);
+      }
+      if (frame.readUnsignedShort() != PROTOCOL_VERSION) {
+        throw new HandshakeException(Rejection.UNSUPPORTED_VERSION);
+      }
+      Purpose purpose = WireFields.readEnum(frame, Purpose.values());
+      MemberName senderName = WireFields.readName(frame);
+      MemberName recipient = WireFields.readName(frame);
+      ClusterId clusterId = new ClusterId(WireFields.readUuid(frame));
+      ProcessInfo sender =
+          new ProcessInfo(senderName, WireFields.readUuid(frame), WireFields.readAddress(frame));
+      return new Hello(purpose, clusterId, sender, recipient, WireFields.readUuid(frame));
+    } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
+      throw new HandshakeException(Rejection.MALFORMED_FRAME);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.rejoindb.server.transport;
+
+import io.netty.channel.Channel;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Opens and accepts authenticated connections. Each channel belongs to the core event loop, and
+ * reads and writes one {@code ByteBuf} per frame. Thread-safe.
+ */
+public interface PeerConnector {
+  /**
+   * Connects to a process named {@code name} at the base address {@code address}. The future
+   * completes on the event loop within a bounded time. The caller adds its handler before it sends
+   * the first frame.
+   */
+  CompletableFuture<Channel> connect(Purpose purpose, MemberName name, Address address);
+
+  /**
+   * Sets the receiver of inbound connections for {@code purpose}. It runs on the event loop, and
+   * adds its handler before it returns. Connections without a receiver are closed.
+   */
+  void accept(Purpose purpose, Consumer<Channel> receiver);
+
+  /** Returns the authenticated process at the other end of {@code channel}. */
+  static ProcessInfo getRemote(Channel channel) {
+    return channel.attr(Handshake.RESULT).get().remote();
+  }
+}

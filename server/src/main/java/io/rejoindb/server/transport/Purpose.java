@@ -1,0 +1,22 @@
+package io.rejoindb.server.transport;
+
+/** What a connection carries. The ordinal is part of the wire format. */
+public enum Purpose {
+  /** The messages of every core that the two processes host. */
+  CONSENSUS(256 << 20),
+  /** One transfer of a checkpoint and log. */
+  IMAGE(4 << 20),
+  /** Leader hints, addresses and outside watermarks. */
+  GOSSIP(4 << 20);
+
+  private final int maxFrameLength;
+
+  Purpose(int maxFrameLength) {
+    this.maxFrameLength = maxFrameLength;
+  }
+
+  /** Returns the length above which a received frame closes the connection. */
+  public int getMaxFrameLength() {
+    return maxFrameLength;
+  }
+}

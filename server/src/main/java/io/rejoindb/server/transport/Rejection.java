@@ -1,0 +1,24 @@
+package io.rejoindb.server.transport;
+
+/**
+ * Why a handshake failed. The side that rejects sends the ordinal as a frame of one byte, in every
+ * protocol version.
+ */
+public enum Rejection {
+  MALFORMED_FRAME("a handshake frame is malformed"),
+  UNSUPPORTED_VERSION("the two processes use different peer protocol versions"),
+  OTHER_CLUSTER("the address belongs to a process of another cluster"),
+  OTHER_MEMBER("the address belongs to a process of another member"),
+  SAME_PROCESS("the address belongs to this process"),
+  INVALID_PROOF("the two processes have different cluster secrets");
+
+  private final String description;
+
+  Rejection(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}
