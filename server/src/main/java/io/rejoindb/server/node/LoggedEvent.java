@@ -21,7 +21,8 @@ public record LoggedEvent(
     line.append(time).append(" event=").append(kind);
     line.append(" group=").append(group == null ? "-" : group.toString());
     line.append(" member=").append(member.value()).append(' ');
-    for (char character : detail.toCharArray()) {
+    for (int index = 0; index < detail.length(); index++) {
+      char character = detail.charAt(index);
       line.append(Character.isISOControl(character) ? ' ' : character);
     }
     return line.toString();
