@@ -52,6 +52,10 @@ public final class PeerTransport implements PeerConnector {
     return channel.attr(Handshake.RESULT).get().connectionId();
   }
 
+  public ProcessInfo getSelf() {
+    return credentials.getSelf();
+  }
+
   /** Returns the listener for the peer port, not yet bound. */
   public ServerBootstrap createListener() {
     return Channels.createServerBootstrap()

@@ -1,0 +1,81 @@
+package io.rejoindb.server.network;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Seat;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Combines the configured addresses, those in memberships and those learned from peers. */
+final class AddressSources {
+  static final int MAX_LEARNED_ADDRESS_COUNT = 4;
+
+  private final ClusterLayout layout;
+  private final Function<MemberName, Optional<Address>> configuredAddresses;
+  private final Map<MemberName, SequencedSet<Address>> learnedAddresses = new HashMap<>();
+
+  AddressSources(
+      ClusterLayout layout, Function<MemberName, Optional<Address>> configuredAddresses) {
+    this.layout = layout;
+    this.configuredAddresses = configuredAddresses;
+  }
+
+  /** Adds a learned address, in place of the member's oldest one if there are too many. */
+  void learnAddress(MemberAddress member) {
+    SequencedSet<Address> addresses =
+        learnedAddresses.computeIfAbsent(member.name(), _ -> new LinkedHashSet<>());
+    addresses.addLast(member.address());
+    if (addresses.size() > MAX_LEARNED_ADDRESS_COUNT) {
+      addresses.removeFirst();
+    }
+  }
+
+  /** Removes a learned address, and returns whether it was one. */
+  boolean forgetAddress(MemberAddress member) {
+    Set<Address> addresses = learnedAddresses.get(member.name());
+    return addresses != null && addresses.remove(member.address());
+  }
+
+  /**
+   * Returns every address of every member of the endpoints' groups. That includes this process's
+   * own name, at whose earlier address a predecessor may still run.
+   */
+  Set<MemberAddress> collectAddresses(Collection<CoreEndpoint> endpoints) {
+    Set<MemberName> names = new HashSet<>();
+    Set<MemberAddress> result = new HashSet<>();
+    for (CoreEndpoint endpoint : endpoints) {
+      Membership membership = endpoint.getMembership();
+      if (membership == null) {
+        GroupId group = endpoint.getCore().group();
+        names.addAll(layout.getMembers(group));
+        names.addAll(layout.getWitnesses(group));
+        continue;
+      }
+      for (Seat seat : membership.seats()) {
+        names.add(seat.name());
+        if (seat.address() != null) {
+          result.add(new MemberAddress(seat.name(), seat.address()));
+        }
+      }
+    }
+    learnedAddresses.keySet().retainAll(names);
+    for (MemberName name : names) {
+      configuredAddresses
+          .apply(name)
+          .ifPresent(found -> result.add(new MemberAddress(name, found)));
+    }
+    learnedAddresses.forEach((name, addresses) ->
+        addresses.forEach(found -> result.add(new MemberAddress(name, found))));
+    return result;
+  }
+}

@@ -1,0 +1,274 @@
+package io.rejoindb.server.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.server.transport.HandshakeException;
+import io.rejoindb.server.transport.PeerConnector;
+import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.server.transport.ProcessInfo;
+import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.transport.Rejection;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consensus connections of a process: one {@link Link} per other process, shared by all cores
+ * on both sides. A witness thus has one connection per data replica, and a core can restart under a
+ * new process id without a reconnection.
+ */
+public final class ConsensusNetwork {
+  /** A link that closes sooner does not reset the back-off. */
+  private static final long MIN_STABLE_LINK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** After this many failures, about 4 s, the cause is logged and a learned address is dropped. */
+  private static final int PERSISTENT_FAILURE_COUNT = 12;
+
+  private final EventLoop eventLoop;
+  private final PeerTransport transport;
+  private final AddressSources addressSources;
+  private final Dialer dialer;
+  private final Consumer<String> problemLog;
+  private final Map<UUID, Link> links = new HashMap<>();
+  private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
+  private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
+  private int nextCoreNumber;
+  private boolean refreshPending;
+
+  /**
+   * Creates a network without cores, and starts to accept connections.
+   *
+   * @param problemLog receives the failures that an operator may have to fix
+   */
+  public ConsensusNetwork(
+      EventLoop eventLoop,
+      PeerTransport transport,
+      ClusterLayout layout,
+      Function<MemberName, Optional<Address>> configuredAddresses,
+      Consumer<String> problemLog) {
+    this.eventLoop = eventLoop;
+    this.transport = transport;
+    this.addressSources = new AddressSources(layout, configuredAddresses);
+    this.dialer = new Dialer(eventLoop, transport, new DialListener());
+    this.problemLog = problemLog;
+    transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
+  }
+
+  /** Returns the network of a new core, which has no events until {@link #attachCore}. */
+  public CoreEndpoint createEndpoint(GroupId group, Peer self, PeerListener listener) {
+    return new CoreEndpoint(
+        new HostedCore(nextCoreNumber++, group, self), listener, this::refreshAddresses);
+  }
+
+  /** Connects a core to its peers. */
+  public void attachCore(CoreEndpoint endpoint) {
+    endpoints.put(endpoint.getCore().number(), endpoint);
+    publishCores();
+    links.values().forEach(link -> endpoint.updateRoutes(link, false));
+  }
+
+  /** Sends what the core has queued, then disconnects it. It gets no further events. */
+  public void detachCore(CoreEndpoint endpoint) {
+    endpoint.flush();
+    endpoint.clearRoutes();
+    endpoints.remove(endpoint.getCore().number());
+    publishCores();
+  }
+
+  /** Collects the addresses anew at the end of this pass, and dials the unconnected ones. */
+  public void refreshAddresses() {
+    if (!refreshPending) {
+      refreshPending = true;
+      eventLoop.execute(() -> {
+        refreshPending = false;
+        dialer.setTargets(addressSources.collectAddresses(endpoints.values()));
+      });
+    }
+  }
+
+  /** Opens another connection to the very process that hosts the connected core {@code peer}. */
+  public CompletableFuture<Channel> connectToHost(Purpose purpose, Peer peer) {
+    for (CoreEndpoint endpoint : endpoints.values()) {
+      Link link = endpoint.findLink(peer);
+      if (link != null) {
+        ProcessInfo host = link.getRemote();
+        return transport
+            .connect(purpose, host.name(), link.getAddresses().getFirst())
+            .thenCompose(channel -> requireProcess(channel, host));
+      }
+    }
+    return CompletableFuture.failedFuture(new IOException(peer + " is not connected"));
+  }
+
+  private static CompletableFuture<Channel> requireProcess(Channel channel, ProcessInfo expected) {
+    if (PeerConnector.getRemote(channel).instanceId().equals(expected.instanceId())) {
+      return CompletableFuture.completedFuture(channel);
+    }
+    channel.close();
+    return CompletableFuture.failedFuture(new IOException("another process runs as " + expected));
+  }
+
+  private void publishCores() {
+    List<HostedCore> cores = endpoints.values().stream().map(CoreEndpoint::getCore).toList();
+    coreList = new Frame.CoreList(coreList.version() + 1, cores);
+    links.values().forEach(link -> link.sendCoreList(coreList));
+    refreshAddresses();
+  }
+
+  private void addChannel(Channel channel, @Nullable Address dialedAddress) {
+    ProcessInfo remote = PeerConnector.getRemote(channel);
+    Link link = links.computeIfAbsent(remote.instanceId(), _ -> new Link(remote));
+    channel.pipeline().addLast(new FrameHandler(link));
+    link.addChannel(channel, dialedAddress);
+    link.sendCoreList(coreList);
+    // A channel can close within a core's call to send; the core must not be called back there.
+    channel.closeFuture().addListener(_ -> eventLoop.execute(() -> removeChannel(link, channel)));
+  }
+
+  private void removeChannel(Link link, Channel channel) {
+    if (link.removeChannel(channel)) {
+      List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.updateRoutes(link, true));
+    }
+    if (link.isConnected()) {
+      return;
+    }
+    // Dialing at once tells a dead process, whose address refuses, from a broken connection.
+    links.remove(link.getRemote().instanceId());
+    for (Address address : link.getAddresses()) {
+      MemberAddress target = new MemberAddress(link.getRemote().name(), address);
+      addressSources.learnAddress(target);
+      if (link.getAgeNanos() >= MIN_STABLE_LINK_NANOS) {
+        dialer.resetBackoff(target);
+      }
+    }
+    refreshAddresses();
+  }
+
+  private void handleFrame(Link link, Frame frame) {
+    switch (frame) {
+      case Frame.CoreMessage message -> {
+        CoreEndpoint recipient = endpoints.get(message.recipientNumber());
+        HostedCore sender = link.findCore(message.senderNumber());
+        if (recipient != null
+            && sender != null
+            && sender.group().equals(recipient.getCore().group())) {
+          recipient.getListener().onMessage(sender.peer(), message.envelope());
+        }
+      }
+      case Frame.CoreList list -> {
+        if (link.updateCores(list)) {
+          List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.updateRoutes(link, false));
+          shareAddresses(link);
+        }
+      }
+      case Frame.AddressList list -> {
+        list.addresses().forEach(addressSources::learnAddress);
+        refreshAddresses();
+      }
+    }
+  }
+
+  /** Tells {@code recipient} where the other connected processes of its groups listen. */
+  private void shareAddresses(Link recipient) {
+    List<MemberAddress> addresses =
+        links.values().stream()
+            .filter(link -> link != recipient)
+            .filter(link -> link.getCores().stream().anyMatch(c -> recipient.hostsGroup(c.group())))
+            .map(link -> new MemberAddress(link.getRemote().name(), link.getRemote().address()))
+            .toList();
+    recipient.write(new Frame.AddressList(addresses));
+    recipient.flush();
+  }
+
+  private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private final Link link;
+
+    FrameHandler(Link link) {
+      this.link = link;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      if (link.isConnected()) {
+        handleFrame(link, FrameCodec.decode(frame));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof IOException)) {
+        problemLog.accept("closing the connection to " + link.getRemote() + ": " + cause);
+      }
+      context.close();
+    }
+  }
+
+  private final class DialListener implements Dialer.Listener {
+    private static final Set<Rejection> RECYCLED_ADDRESS_REJECTIONS =
+        Set.of(Rejection.OTHER_CLUSTER, Rejection.OTHER_MEMBER);
+
+    @Override
+    public boolean isConnected(MemberAddress target) {
+      ProcessInfo self = transport.getSelf();
+      if (target.name().equals(self.name()) && target.address().equals(self.address())) {
+        return true;
+      }
+      for (Link link : links.values()) {
+        if (link.getRemote().name().equals(target.name())
+            && link.getAddresses().contains(target.address())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public void onDialSucceeded(MemberAddress target, Channel channel) {
+      addChannel(channel, target.address());
+    }
+
+    @Override
+    public void onDialFailed(MemberAddress target, Throwable cause, int attemptCount) {
+      if (isRefusal(cause) && !isInUse(target.address())) {
+        List.copyOf(endpoints.values())
+            .forEach(endpoint -> endpoint.getListener().onConnectionRefused(target.address()));
+      }
+      if (attemptCount >= PERSISTENT_FAILURE_COUNT && addressSources.forgetAddress(target)) {
+        refreshAddresses();
+      } else if (attemptCount == PERSISTENT_FAILURE_COUNT && !(cause instanceof ConnectException)) {
+        problemLog.accept("cannot connect to " + target + ": " + cause.getMessage());
+      }
+    }
+
+    /** Returns whether a process of the group now has {@code address}, under whatever name. */
+    private boolean isInUse(Address address) {
+      return address.equals(transport.getSelf().address())
+          || links.values().stream().anyMatch(link -> link.getAddresses().contains(address));
+    }
+
+    private static boolean isRefusal(Throwable cause) {
+      return cause instanceof HandshakeException rejected
+          ? RECYCLED_ADDRESS_REJECTIONS.contains(rejected.getRejection())
+          : cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.rejoindb.server.network;
+
+import io.rejoindb.consensus.message.Envelope;
+import java.util.List;
+
+/** A frame of a consensus connection. */
+sealed interface Frame {
+  /**
+   * All cores of the sender. It is the first frame on a connection, and is repeated on each change.
+   *
+   * @param version orders the lists, which may arrive over more than one connection
+   */
+  record CoreList(long version, List<HostedCore> cores) implements Frame {}
+
+  /** The processes of the receiver's groups that the sender is connected to. */
+  record AddressList(List<MemberAddress> addresses) implements Frame {}
+
+  /** A message from one of the sender's cores to one of the receiver's. */
+  record CoreMessage(int senderNumber, int recipientNumber, Envelope envelope) implements Frame {}
+}

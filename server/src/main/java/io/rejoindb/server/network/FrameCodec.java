@@ -1,0 +1,88 @@
+package io.rejoindb.server.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.server.transport.WireFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Encodes a {@link Frame} as a type byte and its fields. A list extends to the frame's end. */
+final class FrameCodec {
+  private static final byte CORE_LIST = 0;
+  private static final byte ADDRESS_LIST = 1;
+  private static final byte CORE_MESSAGE = 2;
+  private static final int MESSAGE_HEADER_LENGTH = 1 + 2 * Integer.BYTES;
+
+  private FrameCodec() {}
+
+  static ByteBuf encode(Frame frame, ByteBufAllocator allocator) {
+    return switch (frame) {
+      case Frame.CoreMessage message -> encodeMessage(message, allocator);
+      case Frame.CoreList list -> {
+        ByteBuf output = allocator.ioBuffer().writeByte(CORE_LIST).writeLong(list.version());
+        for (HostedCore core : list.cores()) {
+          output.writeInt(core.number()).writeInt(core.group().value());
+          WireFields.writeName(output, core.peer().name());
+          WireFields.writeUuid(output, core.peer().process().value());
+        }
+        yield output;
+      }
+      case Frame.AddressList list -> {
+        ByteBuf output = allocator.ioBuffer().writeByte(ADDRESS_LIST);
+        for (MemberAddress member : list.addresses()) {
+          WireFields.writeName(output, member.name());
+          WireFields.writeAddress(output, member.address());
+        }
+        yield output;
+      }
+    };
+  }
+
+  /** Decodes a frame into objects that do not refer to {@code input}; throws if it is malformed. */
+  static Frame decode(ByteBuf input) {
+    byte type = input.readByte();
+    return switch (type) {
+      case CORE_MESSAGE ->
+          new Frame.CoreMessage(
+              input.readInt(), input.readInt(), MessageCodec.decode(input.nioBuffer()));
+      case CORE_LIST -> new Frame.CoreList(input.readLong(), readList(input, FrameCodec::readCore));
+      case ADDRESS_LIST -> new Frame.AddressList(readList(input, FrameCodec::readMemberAddress));
+      default -> throw new IllegalArgumentException("unknown frame type " + type);
+    };
+  }
+
+  /** Copies entry payloads once, into the direct buffer that the socket is written from. */
+  private static ByteBuf encodeMessage(Frame.CoreMessage message, ByteBufAllocator allocator) {
+    int envelopeLength = MessageCodec.getEncodedSize(message.envelope());
+    ByteBuf output = allocator.ioBuffer(MESSAGE_HEADER_LENGTH + envelopeLength);
+    output.writeByte(CORE_MESSAGE);
+    output.writeInt(message.senderNumber()).writeInt(message.recipientNumber());
+    MessageCodec.encode(
+        message.envelope(), output.internalNioBuffer(MESSAGE_HEADER_LENGTH, envelopeLength));
+    return output.writerIndex(MESSAGE_HEADER_LENGTH + envelopeLength);
+  }
+
+  private static HostedCore readCore(ByteBuf input) {
+    return new HostedCore(
+        input.readInt(),
+        new GroupId(input.readInt()),
+        new Peer(WireFields.readName(input), new ProcessId(WireFields.readUuid(input))));
+  }
+
+  private static MemberAddress readMemberAddress(ByteBuf input) {
+    return new MemberAddress(WireFields.readName(input), WireFields.readAddress(input));
+  }
+
+  private static <T> List<T> readList(ByteBuf input, Function<ByteBuf, T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    while (input.isReadable()) {
+      elements.add(elementReader.apply(input));
+    }
+    return elements;
+  }
+}
