@@ -26,6 +26,9 @@ public interface DiskFile extends Closeable {
    */
   void write(ByteBuffer source, long offset) throws IOException;
 
-  /** Makes the contents and length durable (fdatasync). Callers never retry a failure. */
+  /**
+   * Makes the contents and length durable (fdatasync). A failure is fatal, and never a {@link
+   * DiskFullException}: the kernel may have dropped the dirty pages.
+   */
   void sync() throws IOException;
 }

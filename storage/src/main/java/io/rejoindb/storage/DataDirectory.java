@@ -1,0 +1,63 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.log.LogRange;
+import io.rejoindb.storage.log.LogReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The log and the state store in one data directory, which are always replaced together. */
+record DataDirectory(Disk disk, String path) {
+  String getLogPath() {
+    return Disk.join(path, "log");
+  }
+
+  /** Returns the store's path, after checking that the directory exists. */
+  String findStorePath() throws IOException {
+    if (!disk.isDirectory(getStorePath())) {
+      throw new CorruptDataException(getStorePath() + " is missing");
+    }
+    return getStorePath();
+  }
+
+  String getStorePath() {
+    return Disk.join(path, "store");
+  }
+
+  /**
+   * Checks that {@code log} continues from {@code applied}, reads and verifies every entry that is
+   * still to be applied, and returns what the core needs to know.
+   */
+  static LogSummary summarize(LogReader log, AppliedState applied) throws IOException {
+    LogRange range = log.getRange();
+    // Only durable entries are applied and only flushed ones compacted, so no crash explains this.
+    if (!range.contains(applied.position())) {
+      throw new CorruptDataException(
+          "the store is at "
+              + applied.position()
+              + ", which is not in the log from "
+              + range.base()
+              + " to "
+              + range.getPosition(range.lastIndex()));
+    }
+    List<MembershipEntry> memberships = new ArrayList<>();
+    if (applied.membership() != null) {
+      memberships.add(applied.membership());
+    }
+    LogIndex appliedIndex = applied.position().index();
+    log.scanEntries(
+        appliedIndex.next(),
+        entry -> {
+          if (entry instanceof MembershipEntry membership) {
+            memberships.add(membership);
+          }
+        });
+    return new LogSummary(
+        range.base(), range.termStarts(), range.lastIndex(), appliedIndex, memberships);
+  }
+}

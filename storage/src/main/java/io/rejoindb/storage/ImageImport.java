@@ -1,0 +1,117 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.image.CheckpointCopier;
+import io.rejoindb.storage.image.ImageManifest;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import io.rejoindb.storage.log.Log;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
+ * can stop at any point. {@link Volume#installImage} then switches to it.
+ */
+public final class ImageImport implements Closeable {
+  private final ImageSource source;
+  private final ImageManifest manifest;
+  private final DataDirectory staging;
+  private final StateStore.Factory stores;
+  private final Runnable onStaged;
+  private final CheckpointCopier checkpoint;
+  private final Log log;
+
+  ImageImport(
+      ImageSource source,
+      DataDirectory staging,
+      StateStore.Factory stores,
+      StorageOptions options,
+      long saltSeed,
+      Runnable onStaged)
+      throws IOException {
+    this.source = source;
+    this.manifest = source.getManifest();
+    this.staging = staging;
+    this.stores = stores;
+    this.onStaged = onStaged;
+    Disk disk = staging.disk();
+    disk.createDirectory(staging.path());
+    disk.deleteRecursively(staging.getLogPath());
+    this.checkpoint =
+        new CheckpointCopier(source, disk, staging.getStorePath(), options.imageChunkBytes());
+    this.log =
+        Log.create(disk, staging.getLogPath(), options.log(), saltSeed, manifest.log().base());
+  }
+
+  /** Returns how many of the manifest's file bytes are staged. */
+  public long getCompletedBytes() {
+    return checkpoint.getCompletedBytes();
+  }
+
+  /** Copies one chunk or one batch of entries. Returns false if nothing was left to copy. */
+  public boolean copyNext() throws IOException {
+    // The log goes first: the source may compact it, while a checkpoint does not change.
+    if (manifest.log().lastIndex().isAfter(log.getRange().lastIndex())) {
+      copyEntries(log.getRange().lastIndex().next());
+    } else if (!checkpoint.isComplete()) {
+      checkpoint.copyNextChunk();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Copies what is left, verifies the copy and makes it durable.
+   *
+   * @throws ImageUnavailableException if the copy is not intact; nothing of it is then kept
+   */
+  public StagedImage finish() throws IOException {
+    boolean copied;
+    do {
+      copied = copyNext();
+    } while (copied);
+    Disk disk = staging.disk();
+    LogSummary summary;
+    try {
+      summary = DataDirectory.summarize(log, stores.verify(disk, staging.getStorePath()));
+    } catch (CorruptDataException corrupt) {
+      disk.deleteRecursively(staging.path());
+      throw new ImageUnavailableException("the staged image is corrupt: " + corrupt.getMessage());
+    }
+    disk.syncDirectory(staging.getStorePath());
+    disk.syncDirectory(staging.path());
+    disk.syncDirectory(Disk.ROOT);
+    onStaged.run();
+    return new StagedImage(manifest.historyId(), summary);
+  }
+
+  /** Closes the staged files, which a later import resumes from. It does not close the source. */
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+
+  /** Equal positions imply equal entries, so a truncation at the source cannot mix two logs. */
+  private void copyEntries(LogIndex firstIndex) throws IOException {
+    List<LogEntry> entries = source.readEntries(firstIndex);
+    LogIndex expectedIndex = firstIndex;
+    for (LogEntry entry : entries) {
+      if (!entry.index().equals(expectedIndex) || !manifest.log().contains(entry.position())) {
+        break;
+      }
+      expectedIndex = expectedIndex.next();
+    }
+    if (entries.isEmpty() || expectedIndex.value() - firstIndex.value() != entries.size()) {
+      throw new ImageUnavailableException("the source's log changed at index " + expectedIndex);
+    }
+    log.append(entries);
+  }
+}

@@ -1,0 +1,56 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.log.Log;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how far the log is compacted. Thread-safe. */
+final class LogRetention {
+  private static final String CORE_PIN = "core";
+
+  private final StorageOptions options;
+  private final Map<String, LogIndex> pinnedIndexes = new ConcurrentHashMap<>();
+
+  LogRetention(StorageOptions options) {
+    this.options = options;
+  }
+
+  /** Sets or, with null, lifts the core's pin. */
+  void setRequestedIndex(@Nullable LogIndex firstIndex) {
+    if (firstIndex == null) {
+      unpin(CORE_PIN);
+    } else {
+      pin(CORE_PIN, firstIndex);
+    }
+  }
+
+  /** Keeps the entries from {@code firstIndex} on, up to the pinned bound. */
+  void pin(String holder, LogIndex firstIndex) {
+    pinnedIndexes.put(holder, firstIndex);
+  }
+
+  void unpin(String holder) {
+    pinnedIndexes.remove(holder);
+  }
+
+  /** Compacts {@code log}, never beyond what {@code store} has flushed. */
+  void compact(Log log, StateStore store) throws IOException {
+    LogIndex flushedIndex = store.getFlushedIndex();
+    long retainedBytes =
+        Math.clamp(store.getSizeBytes(), options.minRetainedBytes(), options.maxRetainedBytes());
+    LogIndex unpinnedIndex = flushedIndex;
+    for (LogIndex pinned : pinnedIndexes.values()) {
+      unpinnedIndex = unpinnedIndex.min(pinned.equals(LogIndex.ZERO) ? pinned : pinned.previous());
+    }
+    log.compact(unpinnedIndex, retainedBytes);
+    log.compact(flushedIndex, options.maxPinnedBytes());
+    // The flush that this starts is what lets a later call go further.
+    if (log.getSizeBytesFrom(flushedIndex.next())
+        > Math.min(2 * retainedBytes, options.maxUnflushedBytes())) {
+      store.requestFlush();
+    }
+  }
+}

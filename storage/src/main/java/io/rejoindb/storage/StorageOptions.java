@@ -1,0 +1,34 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.storage.image.ChunkRequest;
+import io.rejoindb.storage.log.LogOptions;
+
+/**
+ * The sizes of a volume, in bytes.
+ *
+ * <p>Compaction keeps as much log as the store is large, since beyond that an image is the cheaper
+ * way to catch up, within the two retention bounds.
+ *
+ * @param minRetainedBytes the log that is kept even beside a tiny store
+ * @param maxRetainedBytes the log that is kept beside a large store
+ * @param maxPinnedBytes the most log that is kept for a peer that is catching up
+ * @param maxUnflushedBytes the log after the store's flushed index at which a flush is requested.
+ *     It bounds what a restart reads and replays.
+ * @param imageChunkBytes the unit of an image transfer
+ */
+public record StorageOptions(
+    LogOptions log,
+    long minRetainedBytes,
+    long maxRetainedBytes,
+    long maxPinnedBytes,
+    long maxUnflushedBytes,
+    int imageChunkBytes) {
+  public static final StorageOptions DEFAULT =
+      new StorageOptions(
+          LogOptions.DEFAULT,
+          32L << 20,
+          1L << 30,
+          16L << 30,
+          128L << 20,
+          ChunkRequest.MAX_BYTE_COUNT);
+}

@@ -1,0 +1,284 @@
+package io.rejoindb.storage;
+
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRoot;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import io.rejoindb.storage.image.LocalImage;
+import io.rejoindb.storage.log.Log;
+import io.rejoindb.storage.log.LogRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volume of a data replica: its durable state, log and state store.
+ *
+ * <p>Every method blocks. The methods fall into four groups that may run concurrently with one
+ * another, each on one thread at a time: {@link #saveState} and {@link #appendEntries}; {@link
+ * #applyEntries}; {@link #runMaintenance}; {@link #beginImport} and {@link #discardImage}. Reads
+ * and exports may run on any thread. {@link #installImage} excludes the first, second and fourth
+ * group.
+ *
+ * <p>After a {@link DiskFullException} the call may be repeated. After a {@link
+ * CorruptDataException} the host calls {@link #setDataAside}, closes the volume and opens it again.
+ * An {@link ImageUnavailableException} ends only the transfer. Any other failure is fatal.
+ */
+public final class Volume implements ImageProvider, Closeable {
+  private static final String EXPORT_PREFIX = "export-";
+
+  private final Disk disk;
+  private final VolumeRoot root;
+  private final StateStore.Factory stores;
+  private final StorageOptions options;
+  private final AtomicLong nextSaltSeed;
+  private final AtomicLong exportCount = new AtomicLong();
+  private final LogRetention retention;
+
+  /** Held to replace or close {@link #data}, and by background work that uses its store. */
+  private final Object dataLock = new Object();
+
+  private volatile OpenData data;
+  private volatile boolean imageStaged;
+  private boolean closed;
+
+  private Volume(
+      Disk disk, VolumeRoot root, StateStore.Factory stores, StorageOptions options, long saltSeed)
+      throws IOException {
+    this.disk = disk;
+    this.root = root;
+    this.stores = stores;
+    this.options = options;
+    this.nextSaltSeed = new AtomicLong(saltSeed);
+    this.retention = new LogRetention(options);
+    this.data = root.openData(new ReplicaDataFormat());
+  }
+
+  /**
+   * Opens the volume of {@code owner} or claims an empty one, syncs what it holds, and durably
+   * opens a new generation. Corrupt data is set aside, and the volume then matches no membership.
+   *
+   * @param random draws the generation id; it is not used after this call
+   * @throws VolumeRefusedException for any other volume, which is not modified
+   */
+  public static Volume open(
+      Disk disk,
+      VolumeOwner owner,
+      StateStore.Factory stores,
+      StorageOptions options,
+      RandomGenerator random)
+      throws IOException {
+    VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
+    for (String name : disk.list(Disk.ROOT)) {
+      if (name.startsWith(EXPORT_PREFIX)) {
+        disk.deleteRecursively(name);
+      }
+    }
+    Volume volume = new Volume(disk, root, stores, options, random.nextLong());
+    try {
+      volume.saveState(volume.getState().withNewGeneration(GenerationId.draw(random)));
+    } catch (IOException failure) {
+      try (volume) {
+        throw failure;
+      }
+    }
+    return volume;
+  }
+
+  /** Returns the state that was saved last. */
+  public DurableState getState() {
+    return root.getIdentity().state();
+  }
+
+  /** Returns the log as it was when the volume was opened, or the last image was installed. */
+  public LogSummary getLogSummary() {
+    return data.summary();
+  }
+
+  /** Returns the corruption for which {@link #open} set the data aside, or null. */
+  public @Nullable String getCorruptionFoundAtOpen() {
+    return root.getCorruption();
+  }
+
+  /** Returns the size of the log's segments. */
+  public long getLogSizeBytes() {
+    return data.log().getSizeBytesFrom(LogIndex.ZERO);
+  }
+
+  public void saveState(DurableState state) throws IOException {
+    root.saveState(state);
+  }
+
+  /** See {@link Log#append}. */
+  public void appendEntries(List<LogEntry> entries) throws IOException {
+    data.log().append(entries);
+  }
+
+  /** See {@link LogReader#readEntries}. */
+  public List<LogEntry> readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount)
+      throws IOException {
+    return data.log().readEntries(firstIndex, lastIndex, maxByteCount);
+  }
+
+  /** Applies committed entries that are durable in this log. */
+  public void applyEntries(List<LogEntry> entries) throws IOException {
+    data.store().apply(entries);
+  }
+
+  /** Asks compaction to keep the entries from {@code firstIndex} on; null lifts the request. */
+  public void retainLog(@Nullable LogIndex firstIndex) {
+    retention.setRequestedIndex(firstIndex);
+  }
+
+  /** Returns whether a segment roll has used up the spare that {@link #runMaintenance} prepares. */
+  public boolean isMaintenanceDue() {
+    return !data.log().hasSpareSegment();
+  }
+
+  /**
+   * Compacts the log, prepares its next segment and deletes replaced data. On a full disk it keeps
+   * only the unflushed part of the log, so that the other segments can be reused.
+   *
+   * @return the log's base
+   */
+  public LogPosition runMaintenance() throws IOException {
+    synchronized (dataLock) {
+      checkOpen();
+      root.deleteReplacedData();
+      Log log = data.log();
+      try {
+        retention.compact(log, data.store());
+        log.prepareSegment();
+      } catch (DiskFullException full) {
+        log.compact(data.store().getFlushedIndex(), 0);
+      }
+      return log.getRange().base();
+    }
+  }
+
+  @Override
+  public ImageSource exportImage(boolean includeLog) throws IOException {
+    String directory = EXPORT_PREFIX + exportCount.incrementAndGet();
+    Closeable cleanup =
+        () -> {
+          retention.unpin(directory);
+          disk.deleteRecursively(directory);
+        };
+    try {
+      History history = getState().history();
+      Log log;
+      synchronized (dataLock) {
+        checkOpen();
+        if (history == null) {
+          throw new ImageUnavailableException("the volume belongs to no history yet");
+        }
+        log = data.log();
+        retention.pin(directory, data.store().getAppliedState().position().index().next());
+        data.store().checkpoint(directory);
+      }
+      LogPosition applied = stores.verify(disk, directory).position();
+      LogRange range = includeLog ? log.getRange() : LogRange.createEmpty(applied);
+      if (!range.contains(applied) || !history.equals(getState().history())) {
+        throw new ImageUnavailableException("the log or its history changed during the export");
+      }
+      return new LocalImage(
+          disk, directory, history.id(), log, range.removeThrough(applied.index()), cleanup);
+    } catch (IOException failure) {
+      try (cleanup) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Starts to stage {@code source}, replacing a staged image and reusing its matching chunks. */
+  public ImageImport beginImport(ImageSource source) throws IOException {
+    imageStaged = false;
+    DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
+    return new ImageImport(
+        source, staging, stores, options, nextSaltSeed.incrementAndGet(), () -> imageStaged = true);
+  }
+
+  /** Deletes the staged image or the remains of an import, if there are any. */
+  public void discardImage() throws IOException {
+    imageStaged = false;
+    disk.deleteRecursively(root.getStagingDirectory());
+  }
+
+  /** Atomically replaces the log and the store by the image that was staged last. */
+  public void installImage() throws IOException {
+    checkInvariant(
+        imageStaged, "an image is staged before it is installed", root.getStagingDirectory());
+    synchronized (dataLock) {
+      checkOpen();
+      root.switchToStagedData();
+      imageStaged = false;
+      close();
+      try {
+        data = new ReplicaDataFormat().open(root.getIdentity().getDataDirectory());
+      } catch (DiskFullException full) {
+        throw new IOException("cannot open the installed image", full); // Not repeatable.
+      }
+      closed = false;
+    }
+  }
+
+  /**
+   * Durably gives up the data, because it is corrupt or its history was replaced. The volume keeps
+   * its term and matches no membership. Only {@link #close} may follow; nothing is deleted.
+   */
+  public void setDataAside() throws IOException {
+    root.setDataAside();
+  }
+
+  /** Closes the log and the store. It does not release the disk's lock. */
+  @Override
+  public void close() throws IOException {
+    synchronized (dataLock) {
+      if (!closed) {
+        closed = true;
+        data.close();
+      }
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new ImageUnavailableException("the volume is closed");
+    }
+  }
+
+  private final class ReplicaDataFormat implements VolumeRoot.DataFormat<OpenData> {
+    @Override
+    public void create(String path) throws IOException {
+      DataDirectory directory = new DataDirectory(disk, path);
+      disk.createDirectory(directory.getStorePath());
+      Log.create(
+              disk,
+              directory.getLogPath(),
+              options.log(),
+              nextSaltSeed.incrementAndGet(),
+              LogPosition.ZERO)
+          .close();
+    }
+
+    @Override
+    public OpenData open(String path) throws IOException {
+      return OpenData.open(
+          new DataDirectory(disk, path), stores, options.log(), nextSaltSeed.incrementAndGet());
+    }
+  }
+}

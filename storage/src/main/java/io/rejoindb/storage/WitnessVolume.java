@@ -1,0 +1,177 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.StateCodec;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.identity.Identity;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRoot;
+import io.rejoindb.storage.log.Log;
+import io.rejoindb.storage.log.LogOptions;
+import io.rejoindb.storage.log.LogReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The volume of a witness process: the durable state of each of its groups. Not thread-safe.
+ *
+ * <p>A save is one log entry with the states that changed, so any number of groups share one write
+ * and one sync. The first entry after a segment roll holds every state, and replaces older
+ * segments.
+ */
+public final class WitnessVolume implements Closeable {
+  private final Log log;
+  private final SortedMap<GroupId, DurableState> states;
+  private final @Nullable String corruption;
+
+  private record GroupState(GroupId group, DurableState state) {}
+
+  private WitnessVolume(
+      Log log, SortedMap<GroupId, DurableState> states, @Nullable String corruption) {
+    this.log = log;
+    this.states = states;
+    this.corruption = corruption;
+  }
+
+  /**
+   * Opens the volume of {@code owner} or claims an empty one, and durably opens a new generation
+   * for each of {@code groups}. A corrupt volume is set aside and starts empty.
+   *
+   * @throws VolumeRefusedException for any other volume, which is not modified
+   */
+  public static WitnessVolume open(
+      Disk disk,
+      VolumeOwner owner,
+      Collection<GroupId> groups,
+      StorageOptions options,
+      RandomGenerator random)
+      throws IOException {
+    VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
+    SortedMap<GroupId, DurableState> states = new TreeMap<>();
+    Log log = root.openData(new WitnessDataFormat(disk, options.log(), random, states));
+    WitnessVolume volume = new WitnessVolume(log, states, root.getCorruption());
+    Map<GroupId, DurableState> opened = new TreeMap<>();
+    for (GroupId group : groups) {
+      opened.put(group, volume.getState(group).withNewGeneration(GenerationId.draw(random)));
+    }
+    try {
+      volume.saveStates(opened);
+    } catch (IOException failure) {
+      try (volume) {
+        throw failure;
+      }
+    }
+    return volume;
+  }
+
+  /** Returns the states on the witness volume with {@code identity}, without modifying it. */
+  public static SortedMap<GroupId, DurableState> readStates(
+      Disk disk, Identity identity, StorageOptions options) throws IOException {
+    String logPath = new DataDirectory(disk, identity.getDataDirectory()).getLogPath();
+    return replayLog(LogReader.openReadOnly(disk, logPath, options.log()));
+  }
+
+  /** Returns the state that was saved last for {@code group}. */
+  public DurableState getState(GroupId group) {
+    return states.getOrDefault(group, DurableState.EMPTY);
+  }
+
+  /** Returns the corruption for which {@link #open} set the data aside, or null. */
+  public @Nullable String getCorruptionFoundAtOpen() {
+    return corruption;
+  }
+
+  /** Durably and atomically saves {@code changed}. May be repeated after a full disk. */
+  public void saveStates(Map<GroupId, DurableState> changed) throws IOException {
+    LogIndex index = log.getRange().lastIndex().next();
+    boolean spansSegments = log.getSizeBytesFrom(LogIndex.ZERO) > log.getSizeBytesFrom(index);
+    SortedMap<GroupId, DurableState> written = new TreeMap<>(spansSegments ? states : Map.of());
+    written.putAll(changed);
+    byte[] payload = Encoder.encode(written, WitnessVolume::writeStates);
+    log.append(List.of(new DataEntry(new LogPosition(Term.ZERO, index), payload)));
+    states.putAll(changed);
+    if (spansSegments) {
+      log.compact(index.previous(), 0);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+  }
+
+  private static SortedMap<GroupId, DurableState> replayLog(LogReader log) throws IOException {
+    SortedMap<GroupId, DurableState> states = new TreeMap<>();
+    try {
+      log.scanEntries(
+          log.getRange().base().index().next(),
+          entry -> {
+            if (entry instanceof DataEntry data) {
+              Decoder.decode(
+                      ByteBuffer.wrap(data.payload()),
+                      in -> in.readList(WitnessVolume::readGroupState))
+                  .forEach(saved -> states.put(saved.group(), saved.state()));
+            }
+          });
+    } catch (MalformedDataException malformed) {
+      throw new CorruptDataException("a saved witness state is malformed", malformed);
+    }
+    return states;
+  }
+
+  private static void writeStates(Encoder out, SortedMap<GroupId, DurableState> states) {
+    out.writeInt(states.size());
+    states.forEach((group, state) -> {
+      ValueCodec.writeGroupId(out, group);
+      StateCodec.writeState(out, state);
+    });
+  }
+
+  private static GroupState readGroupState(Decoder in) {
+    return new GroupState(ValueCodec.readGroupId(in), StateCodec.readState(in));
+  }
+
+  /** Opening fills {@code states}. */
+  private record WitnessDataFormat(
+      Disk disk, LogOptions options, RandomGenerator random, Map<GroupId, DurableState> states)
+      implements VolumeRoot.DataFormat<Log> {
+    @Override
+    public void create(String path) throws IOException {
+      String logPath = new DataDirectory(disk, path).getLogPath();
+      Log.create(disk, logPath, options, random.nextLong(), LogPosition.ZERO).close();
+    }
+
+    @Override
+    public Log open(String path) throws IOException {
+      Log log =
+          Log.open(disk, new DataDirectory(disk, path).getLogPath(), options, random.nextLong());
+      try {
+        states.putAll(replayLog(log));
+        return log;
+      } catch (IOException failure) {
+        try (log) {
+          throw failure;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.rejoindb.storage.identity;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.storage.disk.Checksums;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One identity file. Its frame is the same in every format version, so that damage can be told from
+ * a newer version: magic, CRC-32C of the rest, length of the rest, version, body.
+ *
+ * @param sequence increases with each save
+ */
+record IdentityCopy(long sequence, Identity identity) {
+  /** The version of everything on a volume except the contents of the state store. */
+  static final int FORMAT_VERSION = 1;
+
+  static final int MAX_FILE_BYTES = 1 << 20;
+
+  private static final long MAGIC = 0x52454a4f494e4442L; // "REJOINDB"
+  private static final int CHECKSUM_OFFSET = 8;
+  private static final int LENGTH_OFFSET = 12;
+  private static final int VERSION_OFFSET = 16;
+  private static final int BODY_OFFSET = 20;
+
+  /** Returns the file's contents, padded with zeros to a multiple of {@code paddingBytes}. */
+  ByteBuffer encode(int paddingBytes) {
+    int end = BODY_OFFSET + Encoder.computeSize(this, IdentityCopy::writeBody);
+    ByteBuffer file = ByteBuffer.allocate(Math.ceilDiv(end, paddingBytes) * paddingBytes);
+    file.putLong(MAGIC).putInt(0).putInt(end - VERSION_OFFSET).putInt(FORMAT_VERSION);
+    Encoder.encode(this, IdentityCopy::writeBody, file);
+    file.putInt(
+        CHECKSUM_OFFSET, Checksums.compute(file.slice(VERSION_OFFSET, end - VERSION_OFFSET)));
+    return file.clear();
+  }
+
+  /**
+   * Decodes a file's contents, or returns null if they are damaged.
+   *
+   * @throws VolumeRefusedException if they are intact and of an unknown version
+   */
+  static @Nullable IdentityCopy decode(ByteBuffer file) throws VolumeRefusedException {
+    if (file.limit() < BODY_OFFSET || file.getLong(0) != MAGIC) {
+      return null;
+    }
+    int length = file.getInt(LENGTH_OFFSET);
+    if (length < Integer.BYTES || length > file.limit() - VERSION_OFFSET) {
+      return null;
+    }
+    ByteBuffer checked = file.slice(VERSION_OFFSET, length);
+    if (Checksums.compute(checked) != file.getInt(CHECKSUM_OFFSET)) {
+      return null;
+    }
+    int version = checked.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new VolumeRefusedException(
+          "the volume has format version "
+              + version
+              + ", and this build reads only version "
+              + FORMAT_VERSION,
+          null);
+    }
+    try {
+      return Decoder.decode(checked, in -> new IdentityCopy(in.readLong(), Identity.read(in)));
+    } catch (MalformedDataException malformed) {
+      return null;
+    }
+  }
+
+  private static void writeBody(Encoder out, IdentityCopy copy) {
+    out.writeLong(copy.sequence);
+    Identity.write(out, copy.identity);
+  }
+}

@@ -1,0 +1,157 @@
+package io.rejoindb.storage.identity;
+
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The root directory of an owned volume: its identity, and the data directory that the identity
+ * names. One thread at a time calls the methods that save.
+ */
+public final class VolumeRoot {
+  static final String DATA_PREFIX = "data-";
+  private static final String SET_ASIDE_PREFIX = "set-aside-";
+  private static final Pattern DATA_NAME = Pattern.compile(DATA_PREFIX + "(\\d{1,18})");
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolumeRoot.class);
+
+  /** What a data directory holds. */
+  public interface DataFormat<T> {
+    /** Fills the new, empty {@code directory}. */
+    void create(String directory) throws IOException;
+
+    /** Opens {@code directory}, or throws {@link CorruptDataException} with nothing left open. */
+    T open(String directory) throws IOException;
+  }
+
+  private final Disk disk;
+  private final IdentityFiles files;
+  private final int blockSize;
+  private volatile Identity identity;
+  private @Nullable String corruption;
+
+  private VolumeRoot(Disk disk, IdentityFiles files, int blockSize) {
+    this.disk = disk;
+    this.files = files;
+    this.blockSize = blockSize;
+    this.identity = files.getIdentity();
+  }
+
+  /**
+   * Opens a volume of {@code owner}, or claims an empty one.
+   *
+   * @throws VolumeRefusedException for any other volume, which is not modified
+   */
+  public static VolumeRoot open(Disk disk, VolumeOwner owner, int blockSize) throws IOException {
+    IdentityFiles files = IdentityFiles.read(disk);
+    if (files == null) {
+      files =
+          IdentityFiles.create(disk, new Identity(owner, 1, false, DurableState.EMPTY), blockSize);
+    }
+    VolumeOwner found = files.getIdentity().owner();
+    if (!found.equals(owner)) {
+      throw new VolumeRefusedException(
+          "the volume belongs to " + found + ", not to " + owner, found);
+    }
+    files.prepareForWriting();
+    VolumeRoot root = new VolumeRoot(disk, files, blockSize);
+    if (!files.getDamagedNames().isEmpty()) {
+      LOGGER.warn("Repairing {} from the other identity copy", files.getDamagedNames());
+      root.save(root.identity);
+    }
+    return root;
+  }
+
+  /** Opens the data directory. If it is corrupt, sets it aside and opens a new, empty one. */
+  public <T> T openData(DataFormat<T> format) throws IOException {
+    try {
+      return createAndOpen(format);
+    } catch (CorruptDataException corrupt) {
+      corruption = corrupt.getMessage();
+      LOGGER.error("Setting {} aside: {}", identity.getDataDirectory(), corruption);
+      setDataAside();
+      return createAndOpen(format);
+    }
+  }
+
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  /** Returns why {@link #openData} set the data aside, or null if it did not. */
+  public @Nullable String getCorruption() {
+    return corruption;
+  }
+
+  /** Returns the directory that {@link #switchToStagedData} makes the data directory. */
+  public String getStagingDirectory() {
+    return DATA_PREFIX + (identity.dataNumber() + 1);
+  }
+
+  public void saveState(DurableState state) throws IOException {
+    checkInvariant(identity.dataCreated(), "no state is saved after the data was set aside", state);
+    save(new Identity(identity.owner(), identity.dataNumber(), true, state));
+  }
+
+  /** Atomically makes the staging directory, which is durable, the data directory. */
+  public void switchToStagedData() throws IOException {
+    checkInvariant(
+        identity.dataCreated(), "no image is installed after the data was set aside", identity);
+    save(new Identity(identity.owner(), identity.dataNumber() + 1, true, identity.state()));
+  }
+
+  /**
+   * Atomically gives up the data, the history and the generations, and keeps the term and vote. The
+   * next {@link #openData} renames the directory; nothing is deleted.
+   */
+  public void setDataAside() throws IOException {
+    if (identity.dataCreated()) {
+      save(
+          new Identity(
+              identity.owner(), identity.dataNumber() + 1, false, identity.state().withoutData()));
+    }
+  }
+
+  /** Deletes the data directories that installed images have replaced. */
+  public void deleteReplacedData() throws IOException {
+    Identity current = identity;
+    if (!current.dataCreated()) {
+      return;
+    }
+    for (String name : disk.list(Disk.ROOT)) {
+      Matcher data = DATA_NAME.matcher(name);
+      if (data.matches() && Long.parseLong(data.group(1)) < current.dataNumber()) {
+        disk.deleteRecursively(name);
+      }
+    }
+  }
+
+  private <T> T createAndOpen(DataFormat<T> format) throws IOException {
+    String directory = identity.getDataDirectory();
+    if (!identity.dataCreated()) {
+      long previousNumber = identity.dataNumber() - 1;
+      if (disk.isDirectory(DATA_PREFIX + previousNumber)) {
+        disk.rename(DATA_PREFIX + previousNumber, SET_ASIDE_PREFIX + previousNumber);
+      }
+      disk.deleteRecursively(directory);
+      disk.createDirectory(directory);
+      format.create(directory);
+      disk.syncDirectory(directory);
+      disk.syncDirectory(Disk.ROOT);
+      save(new Identity(identity.owner(), identity.dataNumber(), true, identity.state()));
+    }
+    return format.open(directory);
+  }
+
+  private void save(Identity updated) throws IOException {
+    files.save(updated, blockSize);
+    identity = updated;
+  }
+}

@@ -1,0 +1,109 @@
+package io.rejoindb.storage.image;
+
+import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import io.rejoindb.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Copies an image's checkpoint into a directory, one chunk per step. A chunk that is already there
+ * is not transferred, so a copy resumes after either end has died, and a repeated copy is
+ * incremental.
+ */
+public final class CheckpointCopier {
+  private final ImageSource source;
+  private final List<ImageFile> files;
+  private final Disk disk;
+  private final String directory;
+  private final int chunkBytes;
+  private final Map<String, Long> localSizes = new HashMap<>();
+  private int fileIndex;
+  private long offset;
+  private long completedBytes;
+  private long transferredBytes;
+
+  /** Starts a copy, deleting what {@code directory} holds that cannot be part of the image. */
+  public CheckpointCopier(ImageSource source, Disk disk, String directory, int chunkBytes)
+      throws IOException {
+    this.source = source;
+    this.files = source.getManifest().files();
+    this.disk = disk;
+    this.directory = directory;
+    this.chunkBytes = chunkBytes;
+    Map<String, Long> expectedSizes = new HashMap<>();
+    files.forEach(file -> expectedSizes.put(file.name(), file.sizeBytes()));
+    disk.createDirectory(directory);
+    for (ImageFile local : ImageFile.listFiles(disk, directory)) {
+      if (local.sizeBytes() <= expectedSizes.getOrDefault(local.name(), -1L)) {
+        localSizes.put(local.name(), local.sizeBytes());
+      } else {
+        disk.delete(Disk.join(directory, local.name()));
+      }
+    }
+  }
+
+  /** Returns whether every file is complete and synced. */
+  public boolean isComplete() {
+    return fileIndex == files.size();
+  }
+
+  /** Returns how much of the checkpoint is in the directory, whether transferred or found there. */
+  public long getCompletedBytes() {
+    return completedBytes;
+  }
+
+  public long getTransferredBytes() {
+    return transferredBytes;
+  }
+
+  /** Copies the next chunk. The copy must not be complete. */
+  public void copyNextChunk() throws IOException {
+    ImageFile file = files.get(fileIndex);
+    String path = Disk.join(directory, file.name());
+    int byteCount = (int) Math.min(chunkBytes, file.sizeBytes() - offset);
+    if (byteCount > 0) {
+      copyChunk(path, byteCount, localSizes.getOrDefault(file.name(), 0L) >= offset + byteCount);
+      offset += byteCount;
+      completedBytes += byteCount;
+    }
+    if (offset == file.sizeBytes()) {
+      try (DiskFile copy = disk.open(path, OpenMode.WRITE)) {
+        copy.sync();
+      }
+      fileIndex++;
+      offset = 0;
+    }
+    if (isComplete()) {
+      disk.syncDirectory(directory);
+    }
+  }
+
+  private void copyChunk(String path, int byteCount, boolean existsLocally) throws IOException {
+    ChunkRequest request = new ChunkRequest(fileIndex, offset, byteCount, null);
+    if (existsLocally) {
+      int localChecksum = Checksums.compute(ByteBuffer.wrap(request.readFrom(disk, path)));
+      request = new ChunkRequest(fileIndex, offset, byteCount, localChecksum);
+    }
+    Chunk chunk = source.readChunk(request);
+    byte[] bytes = chunk.bytes();
+    boolean intact =
+        bytes == null
+            ? Objects.equals(request.localChecksum(), chunk.checksum())
+            : bytes.length == byteCount
+                && Checksums.compute(ByteBuffer.wrap(bytes)) == chunk.checksum();
+    if (!intact) {
+      throw new ImageUnavailableException(
+          "chunk at offset " + offset + " of " + path + " failed its checksum");
+    }
+    if (bytes != null) {
+      request.writeTo(disk, path, bytes);
+      transferredBytes += byteCount;
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.storage.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * A writable log. One thread appends; another may compact and prepare segments; any may read.
+ *
+ * <p>Nothing synced is ever overwritten while it belongs to the log. Replacing a suffix starts a
+ * new segment whose layout ends the older ones early, in the same write as the new entries: the
+ * replacement is atomic, and the replaced entries cannot reappear.
+ */
+public final class Log extends LogReader implements Closeable {
+  /** A new segment is this fraction of the log, so a small log stays small on disk. */
+  private static final int SEGMENT_GROWTH_DIVISOR = 4;
+
+  private final SegmentPool pool;
+  private SegmentWriter writer;
+
+  private Log(
+      Disk disk,
+      String directory,
+      LogOptions options,
+      LogLayout layout,
+      SegmentPool pool,
+      SegmentWriter writer) {
+    super(disk, directory, options, layout);
+    this.pool = pool;
+    this.writer = writer;
+  }
+
+  /**
+   * Creates {@code directory} with an empty log that starts after {@code base}. The caller syncs
+   * its parent.
+   */
+  public static Log create(
+      Disk disk, String directory, LogOptions options, long saltSeed, LogPosition base)
+      throws IOException {
+    disk.createDirectory(directory);
+    SegmentPool pool = new SegmentPool(disk, directory, options, saltSeed, 1);
+    SegmentWriter first = pool.takeSpare();
+    LogLayout empty = new LogLayout(LogRange.createEmpty(base), List.of());
+    Log log = new Log(disk, directory, options, empty, pool, first);
+    log.startSegment(first, base.index().next(), List.of());
+    return log;
+  }
+
+  /**
+   * Opens and syncs an existing log, dropping a torn tail.
+   *
+   * @throws CorruptDataException if the newest segment is damaged before its last batch
+   */
+  public static Log open(Disk disk, String directory, LogOptions options, long saltSeed)
+      throws IOException {
+    LogTail tail = LogTail.scan(disk, directory, options);
+    List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
+    SegmentPool pool =
+        new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
+    tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
+    SegmentWriter writer =
+        new SegmentWriter(disk, directory, live.getLast(), options, tail.endOffset());
+    return new Log(disk, directory, options, tail.layout(), pool, writer);
+  }
+
+  /**
+   * Durably appends consecutive {@code entries}, replacing any at or after the first one's index.
+   *
+   * @throws DiskFullException if nothing was appended for lack of space; the call may be repeated
+   */
+  public void append(List<LogEntry> entries) throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    LogIndex firstIndex = entries.getFirst().index();
+    LogRange range = getRange();
+    boolean replacesSuffix = range.lastIndex().isAtLeast(firstIndex);
+    // Rejects a gap or a decreasing term before it can reach the disk.
+    (replacesSuffix ? range.removeFrom(firstIndex) : range).append(entries);
+    Batch batch = new Batch(null, entries);
+    int batchBytes = writer.computeBatchBytes(batch);
+    long offset = writer.getOffset();
+    if (replacesSuffix || offset + batchBytes > writer.getSizeBytes()) {
+      SegmentWriter previous = writer;
+      startSegment(pool.takeSpare(), firstIndex, entries);
+      previous.close();
+    } else {
+      writer.append(batch, batchBytes);
+      batchOffsets.record(writer.getId(), entries, offset);
+      updateLayout(current -> current.append(entries));
+    }
+  }
+
+  /**
+   * Drops the oldest segments that hold no entry after {@code lastIndex}, as long as the others
+   * have at least {@code retainedBytes}. It does no I/O; {@link #prepareSegment} reuses the files.
+   */
+  public void compact(LogIndex lastIndex, long retainedBytes) {
+    updateLayout(current -> {
+      int segmentCount = 0;
+      while (segmentCount + 1 < current.segments().size()
+          && lastIndex.isAtLeast(current.getLastIndex(segmentCount))
+          && current.sumSegmentBytes(segmentCount + 1) >= retainedBytes) {
+        segmentCount++;
+      }
+      return current.removeOldest(segmentCount);
+    });
+  }
+
+  /** Returns whether the next segment roll can proceed without preallocating. */
+  public boolean hasSpareSegment() {
+    return pool.hasSpare();
+  }
+
+  /** Prepares the next segment, and deletes the files that are not worth recycling. */
+  public void prepareSegment() throws IOException {
+    pool.deleteSurplus();
+    long targetBytes = Long.highestOneBit(layout.sumSegmentBytes(0) / SEGMENT_GROWTH_DIVISOR);
+    pool.prepareSpare(
+        options.alignToBlock(
+            Math.clamp(targetBytes, options.minSegmentBytes(), options.maxSegmentBytes())));
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    try (pool) {
+      writer.close();
+    }
+  }
+
+  private void startSegment(SegmentWriter next, LogIndex firstIndex, List<LogEntry> entries)
+      throws IOException {
+    LogLayout snapshot = layout;
+    Segment provisional = new Segment(next.getId(), firstIndex, 0);
+    int batchBytes = next.computeBatchBytes(new Batch(snapshot.startSegment(provisional), entries));
+    try {
+      next.preallocate(batchBytes);
+      Segment segment = new Segment(next.getId(), firstIndex, next.getSizeBytes());
+      next.append(new Batch(snapshot.startSegment(segment), entries), batchBytes);
+      writer = next;
+      updateLayout(current -> current.startSegment(segment).append(entries));
+    } catch (IOException failure) {
+      pool.release(next.getId());
+      next.close();
+      throw failure;
+    }
+  }
+
+  /** Publishes a new layout, and then releases the segments that it no longer has. */
+  private synchronized void updateLayout(UnaryOperator<LogLayout> update) {
+    LogLayout previous = layout;
+    LogLayout updated = update.apply(previous);
+    layout = updated;
+    if (!updated.segments().equals(previous.segments())) {
+      for (Segment segment : previous.segments()) {
+        if (!updated.segments().contains(segment)) {
+          batchOffsets.remove(segment.id());
+          pool.release(segment.id());
+        }
+      }
+    }
+  }
+}

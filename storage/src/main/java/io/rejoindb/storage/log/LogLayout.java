@@ -1,0 +1,64 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An immutable snapshot of a log's positions and of the segments that hold them, oldest first.
+ * Every segment starts with the layout at its creation, so opening a log need not read older ones.
+ */
+record LogLayout(LogRange range, List<Segment> segments) {
+  LogLayout append(List<LogEntry> entries) {
+    return new LogLayout(range.append(entries), segments);
+  }
+
+  /** Returns this layout with {@code segment} last, replacing the entries from its first index. */
+  LogLayout startSegment(Segment segment) {
+    Stream<Segment> retained =
+        segments.stream().filter(earlier -> segment.firstIndex().isAfter(earlier.firstIndex()));
+    return new LogLayout(
+        range.removeFrom(segment.firstIndex()),
+        Stream.concat(retained, Stream.of(segment)).toList());
+  }
+
+  /** Returns this layout without its oldest {@code segmentCount} segments. */
+  LogLayout removeOldest(int segmentCount) {
+    List<Segment> retained = List.copyOf(segments.subList(segmentCount, segments.size()));
+    return new LogLayout(
+        range.removeThrough(retained.getFirst().firstIndex().previous()), retained);
+  }
+
+  /** Returns the offset in {@link #segments} of the one that holds {@code index}. */
+  int findSegment(LogIndex index) {
+    int ordinal = segments.size() - 1;
+    while (ordinal > 0 && segments.get(ordinal).firstIndex().isAfter(index)) {
+      ordinal--;
+    }
+    return ordinal;
+  }
+
+  /** Returns the last index that the segment at {@code ordinal} holds. */
+  LogIndex getLastIndex(int ordinal) {
+    return ordinal + 1 < segments.size()
+        ? segments.get(ordinal + 1).firstIndex().previous()
+        : range.lastIndex();
+  }
+
+  /** Returns the total size of the segments from {@code ordinal} on. */
+  long sumSegmentBytes(int ordinal) {
+    return segments.stream().skip(ordinal).mapToLong(Segment::sizeBytes).sum();
+  }
+
+  static void write(Encoder out, LogLayout layout) {
+    LogRange.write(out, layout.range);
+    out.writeList(layout.segments, Segment::write);
+  }
+
+  static LogLayout read(Decoder in) {
+    return new LogLayout(LogRange.read(in), in.readList(Segment::read));
+  }
+}

@@ -1,0 +1,125 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The read side of a log. Reads take no lock, and may race with appends and compaction. */
+public sealed class LogReader permits Log {
+  private static final int SCAN_BYTES = 1 << 20;
+
+  final Disk disk;
+  final String directory;
+  final LogOptions options;
+  final BatchOffsets batchOffsets;
+  volatile LogLayout layout;
+  volatile boolean closed;
+
+  LogReader(Disk disk, String directory, LogOptions options, LogLayout layout) {
+    this.disk = disk;
+    this.directory = directory;
+    this.options = options;
+    this.batchOffsets = new BatchOffsets(options);
+    this.layout = layout;
+  }
+
+  /** Opens the log in {@code directory} without modifying it. A torn tail is ignored. */
+  public static LogReader openReadOnly(Disk disk, String directory, LogOptions options)
+      throws IOException {
+    return new LogReader(disk, directory, options, LogTail.scan(disk, directory, options).layout());
+  }
+
+  /** Returns the positions of the durable entries. */
+  public LogRange getRange() {
+    return layout.range();
+  }
+
+  /** Returns the size of the segments that hold the entries from {@code firstIndex} on. */
+  public long getSizeBytesFrom(LogIndex firstIndex) {
+    LogLayout current = layout;
+    return current.sumSegmentBytes(current.findSegment(firstIndex));
+  }
+
+  /**
+   * Reads from {@code firstIndex} to at most {@code lastIndex}, stopping after the entry that
+   * reaches {@code maxByteCount}. The result is empty if the first is not in the log.
+   *
+   * @throws CorruptDataException if a segment lacks an entry that it should hold
+   */
+  public List<LogEntry> readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount)
+      throws IOException {
+    LogLayout snapshot = layout;
+    LogIndex endIndex = lastIndex.min(snapshot.range().lastIndex());
+    List<LogEntry> entries = new ArrayList<>();
+    if (!firstIndex.isAfter(snapshot.range().base().index())) {
+      return entries;
+    }
+    long remainingBytes = Math.max(1, maxByteCount);
+    for (LogIndex next = firstIndex; remainingBytes > 0 && endIndex.isAtLeast(next); ) {
+      int ordinal = snapshot.findSegment(next);
+      Segment segment = snapshot.segments().get(ordinal);
+      LogIndex segmentEnd = endIndex.min(snapshot.getLastIndex(ordinal));
+      try {
+        remainingBytes = readSegment(segment, next, segmentEnd, remainingBytes, entries);
+      } catch (CorruptDataException | NoSuchFileException | EOFException unreadable) {
+        if (!closed && layout.segments().contains(segment)) {
+          throw new CorruptDataException(
+              "cannot read log entry " + next + ": " + unreadable.getMessage(), unreadable);
+        }
+        break; // The segment left the log, or an image replaced the log, during the read.
+      }
+      next = segmentEnd.next();
+    }
+    return entries;
+  }
+
+  /** Passes every entry from {@code firstIndex} on to {@code visitor}. Not during compaction. */
+  public void scanEntries(LogIndex firstIndex, Consumer<LogEntry> visitor) throws IOException {
+    LogIndex lastIndex = getRange().lastIndex();
+    List<LogEntry> entries = readEntries(firstIndex, lastIndex, SCAN_BYTES);
+    while (!entries.isEmpty()) {
+      entries.forEach(visitor);
+      entries = readEntries(entries.getLast().index().next(), lastIndex, SCAN_BYTES);
+    }
+  }
+
+  /** Adds a range of one segment to {@code entries}, and returns what is left of the byte limit. */
+  private long readSegment(
+      Segment segment,
+      LogIndex firstIndex,
+      LogIndex lastIndex,
+      long remainingBytes,
+      List<LogEntry> entries)
+      throws IOException {
+    long startOffset = batchOffsets.findOffset(segment.id(), firstIndex);
+    try (SegmentReader reader =
+        new SegmentReader(disk, directory, segment.id(), options, startOffset)) {
+      LogIndex next = firstIndex;
+      while (true) {
+        long batchOffset = reader.getOffset();
+        Batch batch = reader.readBatch();
+        if (batch == null) {
+          throw reader.describeCorruption("no intact batch holds entry " + next);
+        }
+        batchOffsets.record(segment.id(), batch.entries(), batchOffset);
+        for (LogEntry entry : batch.entries()) {
+          if (entry.index().equals(next)) {
+            entries.add(entry);
+            remainingBytes -= entry.estimateByteCount();
+            if (remainingBytes <= 0 || next.equals(lastIndex)) {
+              return remainingBytes;
+            }
+            next = next.next();
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scan of a log's directory finds. It reads only the newest segment that holds a batch, and
+ * any spares after it.
+ *
+ * @param endOffset the end of the last intact batch in the layout's last segment
+ * @param files every segment file in the directory, in ascending order
+ */
+record LogTail(LogLayout layout, long endOffset, List<SegmentId> files) {
+  /** Scans and syncs the log in {@code directory}, without modifying it. */
+  static LogTail scan(Disk disk, String directory, LogOptions options) throws IOException {
+    if (!disk.isDirectory(directory)) {
+      throw new CorruptDataException(directory + " is missing");
+    }
+    disk.syncDirectory(directory);
+    List<SegmentId> files =
+        disk.list(directory).stream()
+            .map(SegmentId::parseFileName)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(SegmentId::number))
+            .toList();
+    for (SegmentId id : files.reversed()) {
+      try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0)) {
+        LogLayout layout = readLayout(reader, id);
+        if (layout != null) {
+          reader.sync();
+          return new LogTail(removeCompacted(layout, files), reader.getOffset(), files);
+        }
+      }
+    }
+    throw new CorruptDataException(directory + " has no readable segment");
+  }
+
+  /** Returns the layout after the segment's last intact batch, or null if it has none. */
+  private static @Nullable LogLayout readLayout(SegmentReader reader, SegmentId id)
+      throws IOException {
+    Batch batch = reader.readBatch();
+    if (batch == null) {
+      reader.checkNoLaterBatch();
+      return null;
+    }
+    LogLayout layout = batch.layout();
+    if (layout == null
+        || layout.segments().isEmpty()
+        || !layout.segments().getLast().id().equals(id)) {
+      throw reader.describeCorruption("the first batch does not describe this segment");
+    }
+    if (reader.getSizeBytes() < layout.segments().getLast().sizeBytes()) {
+      throw reader.describeCorruption("the file was cut to " + reader.getSizeBytes() + " bytes");
+    }
+    try {
+      for (; batch != null; batch = reader.readBatch()) {
+        layout = layout.append(batch.entries());
+      }
+    } catch (IllegalArgumentException broken) {
+      throw reader.describeCorruption(broken.toString());
+    }
+    reader.checkNoLaterBatch();
+    return layout;
+  }
+
+  /**
+   * Compaction removes files in no durable order, so the log is the unbroken suffix that exists.
+   */
+  private static LogLayout removeCompacted(LogLayout layout, List<SegmentId> files) {
+    Set<SegmentId> existing = Set.copyOf(files);
+    int firstRetained = layout.segments().size() - 1;
+    while (firstRetained > 0 && existing.contains(layout.segments().get(firstRetained - 1).id())) {
+      firstRetained--;
+    }
+    return layout.removeOldest(firstRetained);
+  }
+}

@@ -1,0 +1,96 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.storage.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one spare segment ready: named, preallocated and durable in its directory, so that a
+ * segment roll costs the log's writer no more than any other batch. Thread-safe.
+ */
+final class SegmentPool implements Closeable {
+  private static final int MAX_RECYCLABLE_COUNT = 4;
+
+  private final Disk disk;
+  private final String directory;
+  private final LogOptions options;
+  private final RandomGenerator random;
+  private final Deque<SegmentId> recyclable = new ConcurrentLinkedDeque<>();
+  private final AtomicReference<@Nullable SegmentWriter> spare = new AtomicReference<>();
+  private long nextNumber;
+
+  SegmentPool(Disk disk, String directory, LogOptions options, long saltSeed, long nextNumber) {
+    this.disk = disk;
+    this.directory = directory;
+    this.options = options;
+    this.random = new SplittableRandom(saltSeed);
+    this.nextNumber = nextNumber;
+  }
+
+  /** Takes over a file that no longer belongs to the log. It does no I/O. */
+  void release(SegmentId id) {
+    recyclable.add(id);
+  }
+
+  boolean hasSpare() {
+    return spare.get() != null;
+  }
+
+  /** Returns the spare, preparing a small one first if there is none. */
+  SegmentWriter takeSpare() throws IOException {
+    SegmentWriter writer;
+    while ((writer = spare.getAndSet(null)) == null) {
+      prepareSpare(options.minSegmentBytes());
+    }
+    return writer;
+  }
+
+  /** Ensures that there is a spare. A new one has at least {@code sizeBytes}. */
+  synchronized void prepareSpare(long sizeBytes) throws IOException {
+    if (hasSpare()) {
+      return;
+    }
+    SegmentId id = new SegmentId(nextNumber++, random.nextLong());
+    SegmentId recycled = recyclable.peek();
+    if (recycled != null) {
+      disk.rename(recycled.getPath(directory), id.getPath(directory));
+      recyclable.remove(recycled);
+    }
+    SegmentWriter writer = new SegmentWriter(disk, directory, id, options, 0);
+    try {
+      writer.preallocate(sizeBytes);
+      disk.syncDirectory(directory);
+    } catch (IOException failure) {
+      recyclable.addFirst(id);
+      writer.close();
+      throw failure;
+    }
+    spare.set(writer);
+  }
+
+  /** Deletes the released files beyond the few that are worth keeping for recycling. */
+  void deleteSurplus() throws IOException {
+    SegmentId surplus;
+    while ((surplus = pollSurplus()) != null) {
+      disk.delete(surplus.getPath(directory));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    SegmentWriter writer = spare.getAndSet(null);
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private synchronized @Nullable SegmentId pollSurplus() {
+    return recyclable.size() > MAX_RECYCLABLE_COUNT ? recyclable.poll() : null;
+  }
+}

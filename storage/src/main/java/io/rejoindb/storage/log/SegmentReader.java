@@ -1,0 +1,111 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import io.rejoindb.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the batches of one segment in order, with read-ahead. */
+final class SegmentReader implements Closeable {
+  private final DiskFile file;
+  private final SegmentId id;
+  private final String path;
+  private final LogOptions options;
+  private final long sizeBytes;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowOffset;
+  private long offset;
+
+  SegmentReader(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
+      throws IOException {
+    this.id = id;
+    this.path = id.getPath(directory);
+    this.options = options;
+    this.offset = offset;
+    this.file = disk.open(path, OpenMode.DIRECT_READ);
+    this.sizeBytes = file.size() / options.blockSize() * options.blockSize();
+  }
+
+  /** Returns the offset of the batch that {@link #readBatch} reads next. */
+  long getOffset() {
+    return offset;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the next batch and advances, or returns null if there is no intact batch here. */
+  @Nullable Batch readBatch() throws IOException {
+    BatchHeader header = readHeader(offset);
+    if (header == null || header.payloadLength() > sizeBytes - offset - BatchHeader.SIZE) {
+      return null;
+    }
+    int batchBytes = options.alignToBlock(BatchHeader.SIZE + header.payloadLength());
+    ByteBuffer payload = load(offset, batchBytes).slice(BatchHeader.SIZE, header.payloadLength());
+    if (Checksums.compute(payload) != header.payloadChecksum()) {
+      return null;
+    }
+    try {
+      Batch batch = Decoder.decode(payload, Batch::read);
+      offset += batchBytes;
+      return batch;
+    } catch (MalformedDataException malformed) {
+      throw describeCorruption(malformed.toString());
+    }
+  }
+
+  /**
+   * Checks that the damage at the current offset is a torn tail. A batch is written only after the
+   * previous one is synced, so any later header proves that synced data was damaged.
+   */
+  void checkNoLaterBatch() throws IOException {
+    for (long later = offset + options.blockSize();
+        later < sizeBytes;
+        later += options.blockSize()) {
+      if (readHeader(later) != null) {
+        throw describeCorruption("the batch is damaged, and another follows at offset " + later);
+      }
+    }
+  }
+
+  /** Makes what has been read durable: the process that wrote it may have died before its sync. */
+  void sync() throws IOException {
+    file.sync();
+  }
+
+  CorruptDataException describeCorruption(String detail) {
+    return new CorruptDataException(path + " is corrupt at offset " + offset + ": " + detail);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private @Nullable BatchHeader readHeader(long blockOffset) throws IOException {
+    return blockOffset < sizeBytes
+        ? BatchHeader.read(load(blockOffset, options.blockSize()), id, blockOffset)
+        : null;
+  }
+
+  private ByteBuffer load(long start, int byteCount) throws IOException {
+    if (start < windowOffset || start + byteCount > windowOffset + window.limit()) {
+      int windowBytes =
+          (int) Math.min(Math.max(byteCount, options.bufferBytes()), sizeBytes - start);
+      if (window.capacity() < windowBytes) {
+        window = ByteBuffer.allocate(windowBytes);
+      }
+      file.read(window.clear().limit(windowBytes), start);
+      windowOffset = start;
+    }
+    return window.slice((int) (start - windowOffset), byteCount);
+  }
+}

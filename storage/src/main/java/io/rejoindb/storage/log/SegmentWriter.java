@@ -1,0 +1,94 @@
+package io.rejoindb.storage.log;
+
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import io.rejoindb.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Appends batches to one preallocated segment. */
+final class SegmentWriter implements Closeable {
+  private static final int MAX_REUSED_BUFFER_BYTES = 2 << 20;
+
+  private final DiskFile file;
+  private final SegmentId id;
+  private final LogOptions options;
+  private final byte[] padding;
+  private long sizeBytes;
+  private long offset;
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+
+  SegmentWriter(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
+      throws IOException {
+    this.file = disk.open(id.getPath(directory), OpenMode.DIRECT_WRITE);
+    this.id = id;
+    this.options = options;
+    this.padding = new byte[options.blockSize()];
+    this.offset = offset;
+    this.sizeBytes = file.size() / options.blockSize() * options.blockSize();
+  }
+
+  SegmentId getId() {
+    return id;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the offset at which the next batch is written. */
+  long getOffset() {
+    return offset;
+  }
+
+  /** Returns the number of bytes that {@code batch} occupies, with header and padding. */
+  int computeBatchBytes(Batch batch) {
+    return options.alignToBlock(BatchHeader.SIZE + Encoder.computeSize(batch, Batch::write));
+  }
+
+  /**
+   * Extends the file with zeros to at least {@code minimumBytes}, and syncs it. Unlike fallocate,
+   * this leaves no extent for a later fdatasync to convert through the file system's journal.
+   */
+  void preallocate(long minimumBytes) throws IOException {
+    if (sizeBytes >= minimumBytes) {
+      return;
+    }
+    ByteBuffer zeros = ByteBuffer.allocate(options.bufferBytes());
+    for (long end = sizeBytes; end < minimumBytes; end += zeros.limit()) {
+      file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), minimumBytes - end)), end);
+    }
+    file.sync();
+    sizeBytes = minimumBytes;
+  }
+
+  /** Writes and syncs {@code batch}, whose {@code batchBytes} fit in the file. */
+  void append(Batch batch, int batchBytes) throws IOException {
+    ByteBuffer buffer = getBuffer(batchBytes);
+    Encoder.encode(batch, Batch::write, buffer.position(BatchHeader.SIZE));
+    ByteBuffer payload = buffer.slice(BatchHeader.SIZE, buffer.position() - BatchHeader.SIZE);
+    new BatchHeader(payload.remaining(), Checksums.compute(payload)).write(buffer, id, offset);
+    buffer.put(padding, 0, buffer.remaining());
+    file.write(buffer.position(0), offset);
+    file.sync();
+    offset += batchBytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private ByteBuffer getBuffer(int byteCount) {
+    if (byteCount > MAX_REUSED_BUFFER_BYTES) {
+      return ByteBuffer.allocate(byteCount);
+    }
+    if (reusedBuffer.capacity() < byteCount) {
+      reusedBuffer = ByteBuffer.allocate(Integer.highestOneBit(byteCount - 1) * 2);
+    }
+    return reusedBuffer.clear().limit(byteCount);
+  }
+}
