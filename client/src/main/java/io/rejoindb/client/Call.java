@@ -1,0 +1,188 @@
+package io.rejoindb.client;
+
+import io.netty.buffer.ByteBuf;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespEncoder;
+import java.lang.System.Logger.Level;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a {@link Command}, over all its attempts. It tracks whether any attempt may have
+ * been applied, which decides whether it may be retried and how it fails.
+ */
+final class Call<T> implements Request {
+  private static final System.Logger LOGGER = System.getLogger(RejoinClient.class.getName());
+  private static final byte[] ONCE_COMMAND = Arguments.encode("RJ.ONCE");
+
+  final Command<T> command;
+  final int slot;
+  final long deadlineNanos;
+  private final Callback<? super T> callback;
+
+  private @Nullable GroupRouter router;
+  private byte @Nullable [] token;
+  private @Nullable Throwable lastFailure;
+  private int failedAttemptCount;
+  private boolean isInFlight;
+  private boolean hasAmbiguousAttempt;
+  private boolean isDone;
+
+  Call(Command<T> command, Callback<? super T> callback, long deadlineNanos) {
+    this.command = command;
+    this.callback = callback;
+    this.deadlineNanos = deadlineNanos;
+    this.slot = command.computeSlot();
+    this.token = command.token;
+  }
+
+  void setRouter(GroupRouter router) {
+    this.router = router;
+  }
+
+  boolean isDone() {
+    return isDone;
+  }
+
+  int getFailedAttemptCount() {
+    return failedAttemptCount;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    isInFlight = true;
+    if (command.kind != Command.Kind.EXACTLY_ONCE_WRITE) {
+      RespEncoder.writeRequest(out, command.arguments);
+      return;
+    }
+    if (token == null) {
+      token = getRouter().tokenGenerator.generateToken();
+    }
+    RespEncoder.writeArrayHeader(out, 3 + command.arguments.length);
+    RespEncoder.writeBulk(out, ONCE_COMMAND);
+    RespEncoder.writeBulk(out, command.getKey());
+    RespEncoder.writeBulk(out, token);
+    for (byte[] argument : command.arguments) {
+      RespEncoder.writeBulk(out, argument);
+    }
+  }
+
+  @Override
+  public void onReply(Connection connection, Reply reply) {
+    isInFlight = false;
+    if (isDone) {
+      return;
+    }
+    if (reply instanceof Reply.SimpleError error) {
+      onErrorReply(connection, error);
+    } else {
+      getRouter().onCallSucceeded();
+      succeed(reply);
+    }
+  }
+
+  private void onErrorReply(Connection connection, Reply.SimpleError error) {
+    switch (error.code()) {
+      case "MOVED" -> {
+        failedAttemptCount++;
+        getRouter().redirect(this, connection.address, error);
+      }
+      case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
+        hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
+        ErrorReplyException cause = new ErrorReplyException(error);
+        if (error.message().contains("overload")) {
+          fail(cause); // Retries would add to the load.
+        } else if (prepareRetry(cause)) {
+          getRouter().retryAfterBackoff(this);
+        }
+      }
+      case "WRONGTYPE", "TXNABORT" -> {
+        // The command ran. With a token this is the result of its only run.
+        hasAmbiguousAttempt = false;
+        fail(new ErrorReplyException(error));
+      }
+      default -> fail(new ErrorReplyException(error));
+    }
+  }
+
+  @Override
+  public void onConnectionClosed(boolean wasSent, Throwable cause) {
+    isInFlight = false;
+    hasAmbiguousAttempt |= wasSent;
+    if (!prepareRetry(cause)) {
+      return;
+    }
+    if (failedAttemptCount <= GroupRouter.IMMEDIATE_RETRY_COUNT) {
+      getRouter().route(this);
+    } else {
+      getRouter().retryAfterBackoff(this);
+    }
+  }
+
+  /** Returns whether another attempt is safe, and otherwise fails the call. */
+  private boolean prepareRetry(Throwable cause) {
+    failedAttemptCount++;
+    lastFailure = cause;
+    if (hasAmbiguousAttempt && command.kind == Command.Kind.AT_MOST_ONCE_WRITE) {
+      fail("got no result", cause);
+    }
+    return !isDone;
+  }
+
+  /** Fails the call because of its deadline. {@code routingFailure} is the group's last failure. */
+  void expire(@Nullable Throwable routingFailure) {
+    fail("timed out", routingFailure == null ? lastFailure : routingFailure);
+  }
+
+  void fail(ErrorReplyException rejection) {
+    if (mayBeApplied()) {
+      fail("was rejected after an attempt with no result", rejection);
+    } else {
+      complete(() -> callback.onFailure(rejection));
+    }
+  }
+
+  void fail(String reason, @Nullable Throwable cause) {
+    if (isDone) {
+      return;
+    }
+    String message = command + " " + reason + (cause == null ? "" : ": " + cause.getMessage());
+    RejoinException failure =
+        mayBeApplied()
+            ? new UnknownOutcomeException(message, token, cause)
+            : new NotAppliedException(message, cause);
+    complete(() -> callback.onFailure(failure));
+  }
+
+  private boolean mayBeApplied() {
+    return command.kind != Command.Kind.READ && (isInFlight || hasAmbiguousAttempt);
+  }
+
+  private void succeed(Reply reply) {
+    T result;
+    try {
+      result = command.decoder.apply(reply);
+    } catch (RuntimeException e) {
+      hasAmbiguousAttempt = true;
+      fail("got a reply that cannot be decoded", e);
+      return;
+    }
+    complete(() -> callback.onSuccess(result));
+  }
+
+  private void complete(Runnable notification) {
+    if (isDone) {
+      return;
+    }
+    isDone = true;
+    try {
+      notification.run();
+    } catch (RuntimeException e) {
+      LOGGER.log(Level.WARNING, "the callback of " + command + " threw an exception", e);
+    }
+  }
+
+  private GroupRouter getRouter() {
+    return Objects.requireNonNull(router);
+  }
+}

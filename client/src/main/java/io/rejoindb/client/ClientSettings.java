@@ -1,0 +1,27 @@
+package io.rejoindb.client;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The values of a {@link ClientBuilder} that I/O threads use. */
+record ClientSettings(
+    Supplier<? extends Collection<String>> seedSupplier,
+    byte @Nullable [][] authRequest,
+    @Nullable SslContext sslContext,
+    Duration timeout,
+    int maxQueuedCalls) {
+
+  /** Half the server's default token window, so that no retry outlives its token. */
+  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+
+  static Duration checkTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "timeout must be positive and at most " + MAX_TIMEOUT + ", got " + timeout);
+    }
+    return timeout;
+  }
+}

@@ -1,0 +1,76 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The pinned cluster id and the watermarks, shared by all I/O threads of a client. */
+final class ClusterIdentity {
+  static final byte[][] WATERMARK_REQUEST = Arguments.encodeAll("RJ.WATERMARK");
+
+  private final AtomicReference<@Nullable String> clusterId;
+  private final ConcurrentHashMap<Integer, Watermark> watermarks = new ConcurrentHashMap<>();
+
+  ClusterIdentity(@Nullable String clusterId, List<Watermark> initialWatermarks) {
+    this.clusterId = new AtomicReference<>(clusterId);
+    initialWatermarks.forEach(this::advanceWatermark);
+  }
+
+  Optional<String> getClusterId() {
+    return Optional.ofNullable(clusterId.get());
+  }
+
+  List<Watermark> getWatermarks() {
+    return watermarks.values().stream()
+        .sorted(Comparator.comparingInt(Watermark::groupId))
+        .toList();
+  }
+
+  /** Pins the cluster id in a reply to {@code RJ.WATERMARK}; false if another id is pinned. */
+  boolean pinClusterId(Reply watermarkReply) {
+    String reportedId = Replies.toText(Replies.toList(watermarkReply).get(0));
+    clusterId.compareAndSet(null, reportedId);
+    return reportedId.equals(clusterId.get());
+  }
+
+  /** Records the position in a reply to {@code RJ.WATERMARK}, if it has one. */
+  void recordWatermark(Reply watermarkReply) {
+    if (watermarkReply instanceof Reply.SimpleError) {
+      return;
+    }
+    List<Reply> fields = Replies.toList(watermarkReply);
+    if (fields.get(2) instanceof Reply.Bulk historyId) {
+      advanceWatermark(
+          new Watermark(
+              (int) Replies.toLong(fields.get(1)),
+              historyId.toText(),
+              Replies.toLong(fields.get(3)),
+              Replies.toLong(fields.get(4))));
+    }
+  }
+
+  /** Returns the {@code RJ.SESSION} request for any member. The cluster id must be pinned. */
+  byte[][] createSessionRequest() {
+    return Arguments.encodeAll("RJ.SESSION", getClusterId().orElseThrow());
+  }
+
+  /** Returns the {@code RJ.SESSION} request for a member of a group, with its watermark if any. */
+  byte[][] createSessionRequest(int groupId) {
+    Arguments request = new Arguments().addAll(createSessionRequest()).add(groupId);
+    Watermark watermark = watermarks.get(groupId);
+    if (watermark != null) {
+      request.add(watermark.historyId());
+      request.add(watermark.epoch()).add(watermark.commitIndex());
+    }
+    return request.toArray();
+  }
+
+  private void advanceWatermark(Watermark watermark) {
+    watermarks.merge(
+        watermark.groupId(), watermark, (current, next) -> next.isAfter(current) ? next : current);
+  }
+}

@@ -1,0 +1,118 @@
+package io.rejoindb.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, reusable description of one request, whose result has type {@code T}. Byte arrays
+ * are not copied, so the caller must not modify them afterwards.
+ */
+public final class Command<T> {
+  /** What the client may do after an attempt whose outcome is unknown. */
+  enum Kind {
+    READ,
+    EXACTLY_ONCE_WRITE,
+    AT_MOST_ONCE_WRITE
+  }
+
+  final byte[][] arguments;
+  final Kind kind;
+  final Function<Reply, T> decoder;
+  final byte @Nullable [] token;
+  final @Nullable Duration timeout;
+  final boolean hasLargeReply;
+
+  private Command(
+      byte[][] arguments,
+      Kind kind,
+      Function<Reply, T> decoder,
+      byte @Nullable [] token,
+      @Nullable Duration timeout,
+      boolean hasLargeReply) {
+    if (arguments.length < 2) {
+      throw new IllegalArgumentException("arguments must start with a command name and a key");
+    }
+    this.arguments = arguments;
+    this.kind = kind;
+    this.decoder = decoder;
+    this.token = token;
+    this.timeout = timeout;
+    this.hasLargeReply = hasLargeReply;
+  }
+
+  /** Returns any read command. {@code arguments} starts with the command name and its first key. */
+  public static Command<Reply> read(byte[]... arguments) {
+    return create(Kind.READ, Function.identity(), arguments);
+  }
+
+  /**
+   * Returns any write command. {@code arguments} starts with the command name and its first key.
+   */
+  public static Command<Reply> write(byte[]... arguments) {
+    return create(Kind.EXACTLY_ONCE_WRITE, Function.identity(), arguments);
+  }
+
+  static <T> Command<T> create(Kind kind, Function<Reply, T> decoder, byte[]... arguments) {
+    return new Command<>(arguments, kind, decoder, null, null, false);
+  }
+
+  /** Returns a copy with its own timeout, which covers all attempts. */
+  public Command<T> withTimeout(Duration timeout) {
+    Duration checkedTimeout = ClientSettings.checkTimeout(timeout);
+    return new Command<>(arguments, kind, decoder, token, checkedTimeout, hasLargeReply);
+  }
+
+  /**
+   * Returns a copy of this write with the caller's idempotency token, so that it is applied once
+   * even if several calls or processes send it within the server's token window.
+   */
+  public Command<T> withToken(byte[] token) {
+    checkIsWrite();
+    return new Command<>(
+        arguments, Kind.EXACTLY_ONCE_WRITE, decoder, token, timeout, hasLargeReply);
+  }
+
+  /** Like {@link #withToken(byte[])}, with the UTF-8 encoding of {@code token}. */
+  public Command<T> withToken(String token) {
+    return withToken(token.getBytes(UTF_8));
+  }
+
+  /**
+   * Returns a copy of this write that is sent without {@code RJ.ONCE}. It is never repeated after
+   * an attempt whose outcome is unknown.
+   */
+  public Command<T> withoutToken() {
+    checkIsWrite();
+    return new Command<>(arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply);
+  }
+
+  /** Returns a copy that uses the connection for large messages, where it delays no small ones. */
+  public Command<T> withLargeReply() {
+    return new Command<>(arguments, kind, decoder, token, timeout, true);
+  }
+
+  byte[] getKey() {
+    return arguments[1];
+  }
+
+  int computeSlot() {
+    return HashSlots.computeSlot(getKey());
+  }
+
+  private void checkIsWrite() {
+    if (kind == Kind.READ) {
+      throw new IllegalStateException("a token applies only to writes, but " + this + " is a read");
+    }
+  }
+
+  /** Returns the command name. Keys and values are omitted, as they may be confidential. */
+  @Override
+  public String toString() {
+    return new String(arguments[0], UTF_8);
+  }
+}

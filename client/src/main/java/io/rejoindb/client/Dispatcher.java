@@ -1,0 +1,155 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.HashSlots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one I/O thread. It takes calls from any thread in batches, passes them to the router
+ * of their group, and runs one timer for all deadlines and failure detection.
+ */
+final class Dispatcher {
+  private static final long TICK_MILLIS = 10;
+  private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final IoContext context;
+  private final TopologyLoader topologyLoader;
+  private final List<GroupRouter> routers = new ArrayList<>();
+  private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
+  private final CallQueue awaitingTopology;
+  private final Runnable drainTask = this::drainInbox;
+
+  /** No call has an earlier deadline, so ticks before it need not visit the calls. */
+  private long nextDeadlineScanNanos = System.nanoTime();
+
+  private boolean isTickScheduled;
+
+  private final Object inboxLock = new Object();
+  private List<Call<?>> inbox = new ArrayList<>();
+  private boolean isClosed;
+
+  Dispatcher(IoContext context) {
+    this.context = context;
+    this.topologyLoader = new TopologyLoader(context, this::onTopologyLoaded);
+    this.awaitingTopology = new CallQueue(context.settings().maxQueuedCalls());
+  }
+
+  boolean isCurrentThread() {
+    return context.eventLoop().inEventLoop();
+  }
+
+  /** Thread-safe. Only the first call of a batch wakes the I/O thread. */
+  void submit(Call<?> call) {
+    String rejection;
+    synchronized (inboxLock) {
+      if (!isClosed && inbox.size() < context.settings().maxQueuedCalls()) {
+        inbox.add(call);
+        if (inbox.size() == 1) {
+          context.eventLoop().execute(drainTask);
+        }
+        return;
+      }
+      rejection = isClosed ? CallQueue.CLOSED_REASON : CallQueue.FULL_REASON;
+    }
+    call.fail(rejection, null);
+  }
+
+  /** Thread-safe. Fails all calls, and returns when their callbacks have run. */
+  void close() {
+    synchronized (inboxLock) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+    }
+    Runnable failCalls =
+        () -> {
+          awaitingTopology.visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
+          routers.forEach(GroupRouter::close);
+        };
+    context.eventLoop().submit(failCalls).syncUninterruptibly();
+  }
+
+  private void drainInbox() {
+    List<Call<?>> calls;
+    synchronized (inboxLock) {
+      calls = inbox;
+      inbox = new ArrayList<>();
+    }
+    for (Call<?> call : calls) {
+      trackDeadline(call);
+      route(call);
+    }
+    scheduleTick();
+  }
+
+  private void route(Call<?> call) {
+    if (routers.isEmpty()) {
+      awaitingTopology.addOrFail(call);
+      topologyLoader.requestLoad();
+    } else {
+      routersBySlot[call.slot].route(call);
+    }
+  }
+
+  private void onTopologyLoaded(List<GroupLayout> groups) {
+    if (routers.isEmpty()) {
+      for (GroupLayout group : groups) {
+        GroupRouter router = new GroupRouter(context, routers.size(), group, topologyLoader);
+        routers.add(router);
+        Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);
+      }
+      awaitingTopology.drainTo(this::route);
+    }
+    for (GroupLayout group : groups) {
+      routersBySlot[group.firstSlot()].addMembers(group.members());
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      context.eventLoop().schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void runTick() {
+    isTickScheduled = false;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextDeadlineScanNanos >= 0) {
+      nextDeadlineScanNanos = nowNanos + MAX_DEADLINE_SCAN_INTERVAL_NANOS;
+      awaitingTopology.visitCalls(
+          call -> checkDeadline(call, nowNanos, topologyLoader.getLastFailure()));
+      for (GroupRouter router : routers) {
+        router.visitCalls(call -> checkDeadline(call, nowNanos, router.getRoutingFailure()));
+      }
+    }
+    boolean isBusy = !awaitingTopology.isEmpty();
+    if (isBusy) {
+      topologyLoader.requestLoad();
+    }
+    for (GroupRouter router : routers) {
+      isBusy |= router.runTick(nowNanos);
+    }
+    if (isBusy) {
+      scheduleTick();
+    }
+  }
+
+  private void checkDeadline(Call<?> call, long nowNanos, @Nullable Throwable routingFailure) {
+    if (nowNanos - call.deadlineNanos >= 0) {
+      call.expire(routingFailure);
+    } else {
+      trackDeadline(call);
+    }
+  }
+
+  private void trackDeadline(Call<?> call) {
+    if (call.deadlineNanos - nextDeadlineScanNanos < 0) {
+      nextDeadlineScanNanos = call.deadlineNanos;
+    }
+  }
+}

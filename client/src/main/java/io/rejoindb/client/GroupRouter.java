@@ -1,0 +1,237 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one group's calls to its presumed leader, and holds them while a {@link LeaderSearch} looks
+ * for another. Confined to one I/O thread.
+ */
+final class GroupRouter implements LeaderSearch.Listener {
+  /** Attempts of one call that follow a redirect or a closed connection without a backoff. */
+  static final int IMMEDIATE_RETRY_COUNT = 3;
+
+  /** Enough for the old and new addresses of seven members. */
+  private static final int MAX_MEMBER_ADDRESSES = 16;
+
+  private static final long TOPOLOGY_RELOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_BACKOFF_SHIFT = 8;
+
+  final TokenGenerator tokenGenerator = new TokenGenerator();
+
+  private final IoContext context;
+  private final int groupId;
+  private final GroupLayout layout;
+  private final TopologyLoader topologyLoader;
+  private final GroupConnections connections;
+  private final CallQueue awaitingLeader;
+  private final CallQueue inBackoff;
+
+  /** Least recently reported first. */
+  private final Set<ServerAddress> members = new LinkedHashSet<>();
+
+  private @Nullable ServerAddress leader;
+  private @Nullable LeaderSearch search;
+  private @Nullable Throwable routingFailure;
+  private long nextSuspicionNanos = System.nanoTime();
+  private long nextWatermarkNanos = System.nanoTime();
+  private boolean isWatermarkStale;
+
+  GroupRouter(IoContext context, int groupId, GroupLayout layout, TopologyLoader topologyLoader) {
+    this.context = context;
+    this.groupId = groupId;
+    this.layout = layout;
+    this.topologyLoader = topologyLoader;
+    this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
+    this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
+    this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
+    this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
+  }
+
+  static ServerAddress parseRedirect(Reply.SimpleError moved) {
+    return ServerAddress.parse(moved.message().substring(moved.message().lastIndexOf(' ') + 1));
+  }
+
+  /** Returns why the group has no known leader, or null if it has one. */
+  @Nullable Throwable getRoutingFailure() {
+    return leader == null ? routingFailure : null;
+  }
+
+  void route(Call<?> call) {
+    call.setRouter(this);
+    if (leader == null) {
+      awaitingLeader.addOrFail(call);
+      startSearch();
+      return;
+    }
+    Connection connection = connections.getOrOpen(Lane.selectLane(call.command), leader);
+    if (connection.getPendingCount() < context.settings().maxQueuedCalls()) {
+      connection.send(call);
+    } else {
+      call.fail(CallQueue.FULL_REASON, null);
+    }
+  }
+
+  void redirect(Call<?> call, ServerAddress source, Reply.SimpleError moved) {
+    if (source.equals(leader)) {
+      // Many redirects of one call mean that the members' hints form a cycle.
+      setLeader(call.getFailedAttemptCount() <= IMMEDIATE_RETRY_COUNT ? findHint(moved) : null);
+    }
+    route(call);
+  }
+
+  private @Nullable ServerAddress findHint(Reply.SimpleError moved) {
+    try {
+      ServerAddress hint = parseRedirect(moved);
+      onMemberHint(hint);
+      return hint;
+    } catch (IllegalArgumentException e) {
+      routingFailure = e;
+      return null;
+    }
+  }
+
+  /** Retries {@code call} after an exponential backoff, or as soon as the leader changes. */
+  void retryAfterBackoff(Call<?> call) {
+    inBackoff.addOrFail(call);
+    startSearchIfDue(System.nanoTime());
+    int attemptCount = call.getFailedAttemptCount();
+    Runnable retry =
+        () -> {
+          if (call.getFailedAttemptCount() == attemptCount && inBackoff.remove(call)) {
+            route(call);
+          }
+        };
+    long backoffMillis = 1L << Math.min(attemptCount, MAX_BACKOFF_SHIFT);
+    context.eventLoop().schedule(retry, backoffMillis, TimeUnit.MILLISECONDS);
+  }
+
+  void onCallSucceeded() {
+    isWatermarkStale = true;
+  }
+
+  void addMembers(List<ServerAddress> addresses) {
+    addresses.forEach(this::onMemberHint);
+  }
+
+  @Override
+  public void onMemberHint(ServerAddress address) {
+    members.remove(address);
+    members.add(address);
+    if (search != null) {
+      search.addMember(address);
+    }
+    if (members.size() > MAX_MEMBER_ADDRESSES) {
+      ServerAddress oldest = members.iterator().next();
+      members.remove(oldest);
+      if (search != null) {
+        search.removeMember(oldest);
+      }
+    }
+  }
+
+  @Override
+  public void onLeaderFound(ServerAddress address) {
+    long nowNanos = System.nanoTime();
+    stopSearch();
+    nextSuspicionNanos = nowNanos + GroupConnections.SUSPICION_NANOS;
+    routingFailure = null;
+    setLeader(address);
+    connections.closeStaleConnections(nowNanos);
+  }
+
+  @Override
+  public void onProbeFailed(Throwable cause) {
+    if (cause instanceof ErrorReplyException rejection) {
+      routingFailure = rejection;
+      if (rejection.getCode().equals("ROLLEDBACK")) {
+        awaitingLeader.drainTo(call -> call.fail(rejection));
+      }
+    } else if (routingFailure == null) {
+      routingFailure = cause;
+    }
+  }
+
+  private void onLeaderFailed(Throwable cause) {
+    routingFailure = cause;
+    setLeader(null);
+  }
+
+  private void setLeader(@Nullable ServerAddress address) {
+    if (address != null && address.equals(leader)) {
+      return;
+    }
+    leader = address;
+    connections.onLeaderChanged();
+    if (address != null) {
+      awaitingLeader.drainTo(this::route);
+      inBackoff.drainTo(this::route);
+    }
+  }
+
+  private void startSearchIfDue(long nowNanos) {
+    if (nowNanos - nextSuspicionNanos >= 0) {
+      startSearch();
+    }
+  }
+
+  private void startSearch() {
+    if (search == null) {
+      search = new LeaderSearch(context, groupId, layout.findKeyInRange(), this);
+      members.forEach(search::addMember);
+    }
+  }
+
+  private void stopSearch() {
+    if (search != null) {
+      search.stop();
+      search = null;
+    }
+  }
+
+  /** Runs the timers, and returns whether they must run again even if no new call arrives. */
+  boolean runTick(long nowNanos) {
+    connections.closeStaleConnections(nowNanos);
+    if (connections.isLeaderSilent(nowNanos)) {
+      startSearchIfDue(nowNanos);
+    }
+    refreshWatermarkIfDue(nowNanos);
+    boolean hasCalls =
+        connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
+    if (!hasCalls) {
+      stopSearch();
+    } else if (search != null && search.getDurationNanos(nowNanos) > TOPOLOGY_RELOAD_DELAY_NANOS) {
+      search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
+      topologyLoader.requestLoad();
+    }
+    return hasCalls || isWatermarkStale;
+  }
+
+  private void refreshWatermarkIfDue(long nowNanos) {
+    if (isWatermarkStale && nowNanos - nextWatermarkNanos >= 0) {
+      isWatermarkStale = false;
+      nextWatermarkNanos = nowNanos + WATERMARK_INTERVAL_NANOS;
+      connections.sendIfConnected(
+          Request.createInternal(
+              ClusterIdentity.WATERMARK_REQUEST, context.identity()::recordWatermark));
+    }
+  }
+
+  void visitCalls(Consumer<Call<?>> visitor) {
+    awaitingLeader.visitCalls(visitor);
+    inBackoff.visitCalls(visitor);
+    connections.visitCalls(visitor);
+  }
+
+  void close() {
+    visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
+    stopSearch();
+    connections.closeAll();
+  }
+}

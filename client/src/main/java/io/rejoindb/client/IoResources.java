@@ -1,0 +1,57 @@
+package io.rejoindb.client;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** The threads of one client. All are daemon threads, and start on first use. */
+final class IoResources implements AutoCloseable {
+  private static final int LOOKUP_THREAD_COUNT = 4;
+
+  private final EventLoopGroup eventLoopGroup;
+  private final ExecutorService lookupExecutor =
+      Executors.newFixedThreadPool(
+          LOOKUP_THREAD_COUNT, new DefaultThreadFactory("rejoindb-client-lookup", true));
+
+  IoResources(int ioThreadCount) {
+    eventLoopGroup =
+        new MultiThreadIoEventLoopGroup(
+            ioThreadCount,
+            new DefaultThreadFactory("rejoindb-client-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  List<EventLoop> getEventLoops() {
+    List<EventLoop> eventLoops = new ArrayList<>();
+    eventLoopGroup.forEach(executor -> eventLoops.add((EventLoop) executor));
+    return eventLoops;
+  }
+
+  Class<? extends Channel> getChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** Returns the executor for DNS lookups and the seed supplier, which may block. */
+  Executor getLookupExecutor() {
+    return lookupExecutor;
+  }
+
+  @Override
+  public void close() {
+    lookupExecutor.shutdownNow();
+    eventLoopGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,132 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds a group's leader by sending a linearizable read to all its members at once. Only the leader
+ * can answer it, so a silent member or a stale redirect delays nothing.
+ */
+final class LeaderSearch {
+  /** Receives the results of probes. */
+  interface Listener {
+    void onLeaderFound(ServerAddress leader);
+
+    void onMemberHint(ServerAddress address);
+
+    void onProbeFailed(Throwable cause);
+  }
+
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The pause between probes of one member, as a fraction of the search's duration so far. */
+  private static final int BACKOFF_DIVISOR = 8;
+
+  private final IoContext context;
+  private final int groupId;
+  private final byte[][] probeRequest;
+  private final Listener listener;
+  private final long startNanos = System.nanoTime();
+  private final Map<ServerAddress, Connection> connections = new HashMap<>();
+  private boolean isStopped;
+
+  LeaderSearch(IoContext context, int groupId, byte[] probeKey, Listener listener) {
+    this.context = context;
+    this.groupId = groupId;
+    this.probeRequest = new Arguments("EXISTS").add(probeKey).toArray();
+    this.listener = listener;
+  }
+
+  long getDurationNanos(long nowNanos) {
+    return nowNanos - startNanos;
+  }
+
+  void addMember(ServerAddress address) {
+    if (!isStopped && !connections.containsKey(address)) {
+      connect(address);
+    }
+  }
+
+  void removeMember(ServerAddress address) {
+    Connection connection = connections.remove(address);
+    if (connection != null) {
+      connection.close(new IOException("probe of " + address + " cancelled"));
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+    List.copyOf(connections.keySet()).forEach(this::removeMember);
+  }
+
+  /** Reconnects to members that have not answered for {@code timeoutNanos}. */
+  void closeSilentConnections(long nowNanos, long timeoutNanos) {
+    for (Connection connection : List.copyOf(connections.values())) {
+      if (connection.getSilenceNanos(nowNanos) > timeoutNanos) {
+        connection.close(new IOException(connection.address + " does not answer"));
+      }
+    }
+  }
+
+  private void connect(ServerAddress address) {
+    Connection connection = new Connection(context, address, this::onConnectionClosed);
+    connections.put(address, connection);
+    connection.open(List.<byte[][]>of(context.identity().createSessionRequest(groupId)));
+    sendProbe(connection);
+  }
+
+  private void sendProbe(Connection connection) {
+    connection.send(Request.createInternal(probeRequest, reply -> onReply(connection, reply)));
+  }
+
+  private void onReply(Connection connection, Reply reply) {
+    if (!(reply instanceof Reply.SimpleError error)) {
+      listener.onLeaderFound(connection.address);
+      return;
+    }
+    scheduleProbe(connection, () -> repeatProbe(connection));
+    if (error.code().equals("MOVED")) {
+      listener.onMemberHint(GroupRouter.parseRedirect(error));
+    } else {
+      listener.onProbeFailed(new ErrorReplyException(error));
+    }
+  }
+
+  private void repeatProbe(Connection connection) {
+    if (!connection.isClosed()) {
+      sendProbe(connection);
+    }
+  }
+
+  private void onConnectionClosed(Connection connection, Throwable cause) {
+    if (isCurrent(connection)) {
+      scheduleProbe(connection, () -> connect(connection.address));
+      listener.onProbeFailed(cause);
+    }
+  }
+
+  private void scheduleProbe(Connection connection, Runnable probe) {
+    long backoffNanos = getDurationNanos(System.nanoTime()) / BACKOFF_DIVISOR;
+    Runnable task =
+        () -> {
+          if (isCurrent(connection)) {
+            probe.run();
+          }
+        };
+    context
+        .eventLoop()
+        .schedule(
+            task,
+            Math.max(MIN_BACKOFF_NANOS, Math.min(backoffNanos, MAX_BACKOFF_NANOS)),
+            TimeUnit.NANOSECONDS);
+  }
+
+  private boolean isCurrent(Connection connection) {
+    return connection.equals(connections.get(connection.address));
+  }
+}

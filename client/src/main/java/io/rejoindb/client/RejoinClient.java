@@ -1,0 +1,132 @@
+package io.rejoindb.client;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one cluster. It sends each command to the leader of the key's group, and
+ * retries until the call's timeout. Writes carry an idempotency token, so a retry never applies one
+ * twice.
+ *
+ * <p>Concurrent calls are pipelined, and may take effect in any order. To order two commands, wait
+ * for the first, or put both in a {@link Transaction}.
+ */
+public final class RejoinClient implements AutoCloseable {
+  private final ClientSettings settings;
+  private final ClusterIdentity identity;
+  private final IoResources resources;
+  private final List<Dispatcher> dispatchers;
+
+  RejoinClient(ClientSettings settings, ClusterIdentity identity, int ioThreadCount) {
+    this.settings = settings;
+    this.identity = identity;
+    this.resources = new IoResources(ioThreadCount);
+    this.dispatchers =
+        resources.getEventLoops().stream()
+            .map(eventLoop ->
+                new Dispatcher(new IoContext(eventLoop, resources, settings, identity)))
+            .toList();
+  }
+
+  public static ClientBuilder builder() {
+    return new ClientBuilder();
+  }
+
+  /**
+   * Runs {@code command} and blocks, without reacting to interrupts, until it completes or its
+   * timeout expires.
+   *
+   * @throws NotAppliedException if the command did not take effect
+   * @throws UnknownOutcomeException if the command may have taken effect
+   */
+  public <T> T execute(Command<T> command) {
+    checkNotOnIoThread("execute");
+    try {
+      return submit(command).join();
+    } catch (CompletionException e) {
+      RejoinException failure = (RejoinException) Objects.requireNonNull(e.getCause());
+      failure.fillInStackTrace();
+      throw failure;
+    }
+  }
+
+  /**
+   * Starts {@code command}. The future completes on an I/O thread, where dependent actions must not
+   * block, and fails with a {@link RejoinException}.
+   */
+  public <T> CompletableFuture<T> submit(Command<T> command) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    submit(
+        command,
+        new Callback<T>() {
+          @Override
+          public void onSuccess(T result) {
+            future.complete(result);
+          }
+
+          @Override
+          public void onFailure(RejoinException failure) {
+            future.completeExceptionally(failure);
+          }
+        });
+    return future;
+  }
+
+  /** Starts {@code command} without allocating a future. */
+  public <T> void submit(Command<T> command, Callback<? super T> callback) {
+    long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
+    Call<T> call = new Call<>(command, callback, System.nanoTime() + timeoutNanos);
+    Dispatcher current = findCurrentDispatcher();
+    (current != null ? current : dispatchers.get(call.slot % dispatchers.size())).submit(call);
+  }
+
+  /**
+   * Returns all records of {@code range}. The first page is read now and the others on demand, with
+   * {@link #execute}. Each page is consistent; successive pages may see later states.
+   */
+  public Stream<StoredRecord> streamRange(Range range) {
+    return Stream.iterate(
+            Optional.of(execute(Commands.getRange(range))),
+            Optional::isPresent,
+            page -> page.flatMap(RangePage::next).map(next -> execute(Commands.getRange(next))))
+        .flatMap(page -> page.orElseThrow().records().stream());
+  }
+
+  /** Returns the pinned cluster id, which is empty until it is configured or first learned. */
+  public Optional<String> getClusterId() {
+    return identity.getClusterId();
+  }
+
+  /** Returns the watermark of each group used so far, for {@link ClientBuilder#watermarks}. */
+  public List<Watermark> getWatermarks() {
+    return identity.getWatermarks();
+  }
+
+  /** Fails all incomplete calls, closes all connections and stops the I/O threads. */
+  @Override
+  public void close() {
+    checkNotOnIoThread("close");
+    dispatchers.forEach(Dispatcher::close);
+    resources.close();
+  }
+
+  private @Nullable Dispatcher findCurrentDispatcher() {
+    for (Dispatcher dispatcher : dispatchers) {
+      if (dispatcher.isCurrentThread()) {
+        return dispatcher;
+      }
+    }
+    return null;
+  }
+
+  private void checkNotOnIoThread(String methodName) {
+    if (findCurrentDispatcher() != null) {
+      throw new IllegalStateException(methodName + "() would deadlock on the client's I/O thread");
+    }
+  }
+}

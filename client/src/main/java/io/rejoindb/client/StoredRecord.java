@@ -1,0 +1,46 @@
+package io.rejoindb.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.Optional;
+
+/** A record as one read saw it: a {@link StringRecord} or a {@link HashRecord}. */
+public sealed interface StoredRecord {
+  String key();
+
+  /** Returns a positive number that increases with each change and never repeats. */
+  long version();
+
+  /** Returns this record as a string record, or throws an {@link IllegalStateException}. */
+  default StringRecord asString() {
+    if (this instanceof StringRecord string) {
+      return string;
+    }
+    throw new IllegalStateException("key " + key() + " holds a hash, not a string");
+  }
+
+  /** Returns this record as a hash record, or throws an {@link IllegalStateException}. */
+  default HashRecord asHash() {
+    if (this instanceof HashRecord hash) {
+      return hash;
+    }
+    throw new IllegalStateException("key " + key() + " holds a string, not a hash");
+  }
+
+  /** A record with one value. */
+  record StringRecord(String key, long version, byte[] value) implements StoredRecord {
+    /** Returns the value decoded as UTF-8. */
+    public String getText() {
+      return new String(value, UTF_8);
+    }
+  }
+
+  /** A record with named fields. */
+  record HashRecord(String key, long version, Map<String, byte[]> fields) implements StoredRecord {
+    /** Returns the value of {@code field} decoded as UTF-8. */
+    public Optional<String> getText(String field) {
+      return Optional.ofNullable(fields.get(field)).map(value -> new String(value, UTF_8));
+    }
+  }
+}

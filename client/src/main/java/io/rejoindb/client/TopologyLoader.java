@@ -1,0 +1,115 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Loads {@code CLUSTER SLOTS} from a few random seeds and known members at a time. */
+final class TopologyLoader {
+  private static final byte[][] SLOTS_REQUEST = Arguments.encodeAll("CLUSTER", "SLOTS");
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long TIMEOUT_SECONDS = 3;
+  private static final int SEED_SAMPLE_SIZE = 3;
+
+  private final IoContext context;
+  private final Consumer<List<GroupLayout>> listener;
+  private List<ServerAddress> knownMembers = List.of();
+  private long lastStartNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
+  private boolean isSupplierRunning;
+  private @Nullable Throwable lastFailure;
+
+  TopologyLoader(IoContext context, Consumer<List<GroupLayout>> listener) {
+    this.context = context;
+    this.listener = listener;
+  }
+
+  @Nullable Throwable getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Starts a load, unless one has started recently. */
+  void requestLoad() {
+    long nowNanos = System.nanoTime();
+    if (isSupplierRunning || nowNanos - lastStartNanos < MIN_INTERVAL_NANOS) {
+      return;
+    }
+    lastStartNanos = nowNanos;
+    isSupplierRunning = true;
+    CompletableFuture.supplyAsync(
+            () ->
+                context.settings().seedSupplier().get().stream().map(ServerAddress::parse).toList(),
+            context.resources().getLookupExecutor())
+        .whenCompleteAsync(this::onSeedsSupplied, context.eventLoop());
+  }
+
+  private void onSeedsSupplied(@Nullable List<ServerAddress> seeds, @Nullable Throwable failure) {
+    isSupplierRunning = false;
+    Set<ServerAddress> sources = new LinkedHashSet<>(drawSample(knownMembers, 1));
+    if (seeds == null) {
+      lastFailure = failure;
+    } else {
+      sources.addAll(drawSample(seeds, SEED_SAMPLE_SIZE));
+    }
+    sources.forEach(this::loadFrom);
+  }
+
+  private static List<ServerAddress> drawSample(List<ServerAddress> addresses, int sampleSize) {
+    List<ServerAddress> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled);
+    return shuffled.subList(0, Math.min(sampleSize, shuffled.size()));
+  }
+
+  /** Error replies and malformed replies are thrown, and so close the connection. */
+  private void loadFrom(ServerAddress address) {
+    Connection connection = new Connection(context, address, this::onConnectionClosed);
+    connection.open(
+        context.identity().getClusterId().isPresent()
+            ? List.<byte[][]>of(context.identity().createSessionRequest())
+            : List.of());
+    connection.send(Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, this::checkCluster));
+    connection.send(
+        Request.createInternal(
+            SLOTS_REQUEST,
+            reply -> {
+              List<GroupLayout> groups = GroupLayout.parseAll(checkNotError(reply));
+              knownMembers = groups.stream().flatMap(group -> group.members().stream()).toList();
+              connection.close(new IOException("topology loaded"));
+              lastFailure = null;
+              listener.accept(groups);
+            }));
+    context
+        .eventLoop()
+        .schedule(
+            () -> connection.close(new IOException(address + " did not answer CLUSTER SLOTS")),
+            TIMEOUT_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  private void checkCluster(Reply reply) {
+    if (!context.identity().pinClusterId(checkNotError(reply))) {
+      throw new IllegalStateException("the seeds belong to different clusters");
+    }
+  }
+
+  private static Reply checkNotError(Reply reply) {
+    if (reply instanceof Reply.SimpleError error) {
+      throw new ErrorReplyException(error);
+    }
+    return reply;
+  }
+
+  private void onConnectionClosed(Connection connection, Throwable cause) {
+    // An error reply explains more than another seed's refused connection.
+    if (cause instanceof ErrorReplyException || !(lastFailure instanceof ErrorReplyException)) {
+      lastFailure = cause;
+    }
+  }
+}
