@@ -1,0 +1,106 @@
+package io.rejoindb.server.gossip;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.server.gossip.GossipMessage.Views;
+import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
+import io.rejoindb.server.gossip.GossipMessage.Watermarks;
+
+/** The wire format of gossip: a version byte, a type byte and the message's fields. */
+final class GossipCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final int VIEWS = 0;
+  private static final int WATERMARKS = 1;
+  private static final int WATERMARK_REQUEST = 2;
+
+  private GossipCodec() {}
+
+  static ByteBuf encode(GossipMessage message) {
+    return Unpooled.wrappedBuffer(Encoder.encode(message, GossipCodec::writeMessage));
+  }
+
+  /**
+   * Decodes one frame.
+   *
+   * @throws MalformedDataException if the frame is invalid or has an unknown version
+   */
+  static GossipMessage decode(ByteBuf frame) {
+    return Decoder.decode(frame.nioBuffer(), GossipCodec::readMessage);
+  }
+
+  static void writeWatermark(Encoder out, GroupWatermark entry) {
+    ValueCodec.writeGroupId(out, entry.group());
+    ValueCodec.writeHistoryId(out, entry.watermark().historyId());
+    out.writeInt(entry.watermark().epoch());
+    ValueCodec.writePosition(out, entry.watermark().position());
+  }
+
+  static GroupWatermark readWatermark(Decoder in) {
+    return new GroupWatermark(
+        ValueCodec.readGroupId(in),
+        new Watermark(ValueCodec.readHistoryId(in), in.readInt(), ValueCodec.readPosition(in)));
+  }
+
+  private static void writeMessage(Encoder out, GossipMessage message) {
+    out.writeByte(FORMAT_VERSION);
+    switch (message) {
+      case Views(var views) -> {
+        out.writeByte(VIEWS);
+        out.writeList(views, GossipCodec::writeView);
+      }
+      case Watermarks(var watermarks) -> {
+        out.writeByte(WATERMARKS);
+        out.writeList(watermarks, GossipCodec::writeWatermark);
+      }
+      case WatermarkRequest(var group) -> {
+        out.writeByte(WATERMARK_REQUEST);
+        ValueCodec.writeGroupId(out, group);
+      }
+    }
+  }
+
+  private static GossipMessage readMessage(Decoder in) {
+    int version = in.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unknown gossip format version " + version);
+    }
+    int type = in.readByte();
+    return switch (type) {
+      case VIEWS -> new Views(in.readList(GossipCodec::readView));
+      case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
+      case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
+      default -> throw new MalformedDataException("unknown gossip message type " + type);
+    };
+  }
+
+  private static void writeView(Encoder out, GroupView view) {
+    ValueCodec.writeGroupId(out, view.group());
+    out.writeLong(view.version());
+    ValueCodec.writeTerm(out, view.term());
+    writeMember(out, view.leader());
+    out.writeList(view.members(), GossipCodec::writeMember);
+  }
+
+  private static GroupView readView(Decoder in) {
+    return new GroupView(
+        ValueCodec.readGroupId(in),
+        in.readLong(),
+        ValueCodec.readTerm(in),
+        readMember(in),
+        in.readList(GossipCodec::readMember));
+  }
+
+  private static void writeMember(Encoder out, MemberAddress member) {
+    ValueCodec.writeName(out, member.name());
+    ValueCodec.writeAddress(out, member.address());
+  }
+
+  private static MemberAddress readMember(Decoder in) {
+    return new MemberAddress(ValueCodec.readName(in), ValueCodec.readAddress(in));
+  }
+}

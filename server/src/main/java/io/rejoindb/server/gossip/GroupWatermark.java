@@ -1,0 +1,7 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.Watermark;
+
+/** A position that {@code group} has committed. */
+record GroupWatermark(GroupId group, Watermark watermark) {}

@@ -1,0 +1,222 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.LeaderHint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's belief about who leads each group and where its members listen. Any thread reads
+ * it; leaders and views are set on the core thread.
+ */
+public final class Topology {
+  private final ClusterLayout layout;
+  private final MemberAddress self;
+  private final GroupId ownGroup;
+  private final Function<MemberName, Optional<Address>> configuredAddresses;
+  private final AtomicReferenceArray<@Nullable GroupView> views;
+  private final AtomicLong revision = new AtomicLong();
+  private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
+
+  private volatile @Nullable LeaderHint ownLeader;
+  private volatile @Nullable LeaderHint lastOwnLeader;
+  private @Nullable LeaderHint coreLeader;
+  private Term lastCoreTerm = Term.ZERO;
+
+  /**
+   * Creates a topology that knows no leader.
+   *
+   * @param configuredAddresses the address of a member until its group's leader publishes another
+   */
+  public Topology(
+      ClusterLayout layout,
+      MemberName name,
+      Address advertisedAddress,
+      Function<MemberName, Optional<Address>> configuredAddresses) {
+    this.layout = layout;
+    this.self = new MemberAddress(name, advertisedAddress);
+    this.ownGroup =
+        layout
+            .findGroup(name)
+            .orElseThrow(() -> new IllegalArgumentException(name + " is not a data member"));
+    this.configuredAddresses = configuredAddresses;
+    this.views = new AtomicReferenceArray<>(layout.groupCount());
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public MemberAddress getSelf() {
+    return self;
+  }
+
+  public GroupId getOwnGroup() {
+    return ownGroup;
+  }
+
+  /** Returns a number that grows whenever {@link #getMembers} may give another result. */
+  public long getRevision() {
+    return revision.get();
+  }
+
+  /** Announces that the configured addresses have changed. */
+  public void refreshAddresses() {
+    revision.incrementAndGet();
+  }
+
+  /** Returns the serving leader of this replica's group, or null during an election or transfer. */
+  public @Nullable LeaderHint findOwnLeader() {
+    return ownLeader;
+  }
+
+  /** Records what the core knows about its group's serving leader. */
+  public void setOwnLeader(@Nullable LeaderHint leader) {
+    coreLeader = leader;
+    if (leader != null) {
+      lastCoreTerm = leader.term();
+    }
+    updateOwnLeader();
+  }
+
+  /** Runs {@code listener} on the core thread after each change of {@link #findOwnLeader}. */
+  public void addOwnLeaderListener(Runnable listener) {
+    ownLeaderListeners.add(listener);
+  }
+
+  /**
+   * Returns the members of {@code group} whose address is known, the last known leader first. The
+   * list is empty only if no address is known.
+   */
+  public List<MemberAddress> getMembers(GroupId group) {
+    GroupView view = findView(group);
+    MemberAddress leader = findLastLeader(group, view);
+    List<MemberAddress> members = new ArrayList<>();
+    if (leader != null) {
+      members.add(leader);
+    }
+    for (MemberAddress member : view != null ? view.members() : getConfiguredMembers(group)) {
+      if (leader == null || !member.name().equals(leader.name())) {
+        members.add(member.name().equals(self.name()) ? self : member);
+      }
+    }
+    if (group.equals(ownGroup) && members.stream().noneMatch(m -> m.name().equals(self.name()))) {
+      members.add(self);
+    }
+    return members;
+  }
+
+  /** Returns the term of the last known leader of {@code group}. */
+  public Term getTerm(GroupId group) {
+    GroupView view = findView(group);
+    LeaderHint hint = group.equals(ownGroup) ? lastOwnLeader : null;
+    return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
+  }
+
+  /** Returns the address that the leader of its group has published for {@code name}. */
+  public Optional<Address> findAddress(MemberName name) {
+    return layout
+        .findGroup(name)
+        .map(this::findView)
+        .flatMap(view -> view.members().stream().filter(m -> m.name().equals(name)).findFirst())
+        .map(MemberAddress::address);
+  }
+
+  /** Returns the distinct published and configured addresses of {@code name}. */
+  List<Address> getCandidateAddresses(MemberName name) {
+    return Stream.concat(findAddress(name).stream(), configuredAddresses.apply(name).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the member that holds a seat of {@code group}, which may have replaced another. */
+  MemberName getMemberName(GroupId group, int seatIndex) {
+    GroupView view = findView(group);
+    return view != null && view.members().size() == layout.groupSize()
+        ? view.members().get(seatIndex).name()
+        : layout.getMemberName(group, seatIndex);
+  }
+
+  @Nullable GroupView findView(GroupId group) {
+    return views.get(group.value());
+  }
+
+  List<GroupView> getViews() {
+    return IntStream.range(0, views.length())
+        .<@Nullable GroupView>mapToObj(views::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Stores {@code view} if it is newer than the stored one, and returns whether it was. */
+  boolean mergeView(GroupView view) {
+    if (view.group().value() >= layout.groupCount()) {
+      return false;
+    }
+    GroupView current = findView(view.group());
+    if (current != null && !view.isNewerThan(current)) {
+      return false;
+    }
+    views.set(view.group().value(), view);
+    revision.incrementAndGet();
+    if (view.group().equals(ownGroup)) {
+      updateOwnLeader();
+    }
+    return true;
+  }
+
+  private void updateOwnLeader() {
+    LeaderHint leader = coreLeader != null ? coreLeader : findPublishedLeader();
+    if (Objects.equals(leader, ownLeader)) {
+      return;
+    }
+    if (leader != null) {
+      lastOwnLeader = leader;
+      revision.incrementAndGet();
+    }
+    // Set last: a client that is redirected must find the new leader in the slot map.
+    ownLeader = leader;
+    ownLeaderListeners.forEach(Runnable::run);
+  }
+
+  /** Lets a refused or partitioned replica redirect to a leader that its core has not heard of. */
+  private @Nullable LeaderHint findPublishedLeader() {
+    GroupView view = findView(ownGroup);
+    return view != null
+            && view.term().isAfter(lastCoreTerm)
+            && !view.leader().name().equals(self.name())
+        ? new LeaderHint(view.leader().name(), view.leader().address(), view.term())
+        : null;
+  }
+
+  private @Nullable MemberAddress findLastLeader(GroupId group, @Nullable GroupView view) {
+    LeaderHint hint = group.equals(ownGroup) ? lastOwnLeader : null;
+    if (hint != null) {
+      return new MemberAddress(hint.name(), hint.address());
+    }
+    return view != null ? view.leader() : null;
+  }
+
+  private List<MemberAddress> getConfiguredMembers(GroupId group) {
+    return layout.getMembers(group).stream()
+        .flatMap(name ->
+            configuredAddresses
+                .apply(name)
+                .map(address -> new MemberAddress(name, address))
+                .stream())
+        .toList();
+  }
+}

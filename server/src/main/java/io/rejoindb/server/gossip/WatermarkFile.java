@@ -1,0 +1,87 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The watermarks of other groups on this replica's volume: a format version, the watermarks and a
+ * CRC-32C. Their groups report them again, so a file that cannot be read or written stops nothing.
+ */
+final class WatermarkFile {
+  static final String FILE_NAME = "watermarks";
+
+  private static final Logger LOG = LoggerFactory.getLogger(WatermarkFile.class);
+  private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
+  private static final int FORMAT_VERSION = 1;
+
+  private final Disk disk;
+
+  WatermarkFile(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Returns the stored watermarks, or none if the file is missing or invalid. */
+  List<GroupWatermark> read() {
+    try {
+      byte[] contents = disk.readAllBytes(FILE_NAME);
+      return Decoder.decode(ByteBuffer.wrap(contents), WatermarkFile::readContents);
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (IOException | MalformedDataException e) {
+      LOG.warn("ignoring the file {}: {}", FILE_NAME, e.getMessage());
+      return List.of();
+    }
+  }
+
+  /** Replaces the file atomically, and returns whether that succeeded. */
+  boolean write(List<GroupWatermark> watermarks) {
+    try {
+      disk.delete(TEMPORARY_FILE_NAME);
+      try (DiskFile file = disk.open(TEMPORARY_FILE_NAME, Disk.OpenMode.WRITE)) {
+        file.write(ByteBuffer.wrap(Encoder.encode(watermarks, WatermarkFile::writeContents)), 0);
+        file.sync();
+      }
+      disk.rename(TEMPORARY_FILE_NAME, FILE_NAME);
+      disk.syncDirectory(Disk.ROOT);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("cannot write the file {}: {}", FILE_NAME, e.getMessage());
+      return false;
+    }
+  }
+
+  private static void writeContents(Encoder out, List<GroupWatermark> watermarks) {
+    out.writeByte(FORMAT_VERSION);
+    out.writeList(watermarks, GossipCodec::writeWatermark);
+    out.writeInt(computeChecksum(watermarks));
+  }
+
+  private static List<GroupWatermark> readContents(Decoder in) {
+    int version = in.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unknown format version " + version);
+    }
+    List<GroupWatermark> watermarks = in.readList(GossipCodec::readWatermark);
+    if (in.readInt() != computeChecksum(watermarks)) {
+      throw new MalformedDataException("the checksum does not match");
+    }
+    return watermarks;
+  }
+
+  private static int computeChecksum(List<GroupWatermark> watermarks) {
+    CRC32C checksum = new CRC32C();
+    watermarks.forEach(
+        entry -> checksum.update(Encoder.encode(entry, GossipCodec::writeWatermark)));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,57 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the watermarks of other groups, and saves them lazily. Runs on the core thread. */
+final class WatermarkKeeper {
+  private record Storage(WatermarkFile file, Executor blockingExecutor) {}
+
+  private final Executor coreExecutor;
+  private final WatermarkTable table = new WatermarkTable();
+
+  private @Nullable Storage storage;
+  private CompletableFuture<?> lastSave = CompletableFuture.completedFuture(true);
+  private boolean hasUnsavedChanges;
+
+  WatermarkKeeper(Executor coreExecutor) {
+    this.coreExecutor = coreExecutor;
+  }
+
+  /** Starts to save to {@code file}, which holds {@code storedWatermarks}. */
+  void attachFile(
+      WatermarkFile file, List<GroupWatermark> storedWatermarks, Executor blockingExecutor) {
+    table.raiseAll(storedWatermarks);
+    storage = new Storage(file, blockingExecutor);
+  }
+
+  void raiseAll(List<GroupWatermark> watermarks) {
+    hasUnsavedChanges |= table.raiseAll(watermarks);
+  }
+
+  List<GroupWatermark> getForGroup(GroupId group) {
+    return table.getForGroup(group);
+  }
+
+  boolean isSaving() {
+    return !lastSave.isDone();
+  }
+
+  /** Saves any changes after the previous save. The future completes when the write has ended. */
+  CompletableFuture<?> saveChanges() {
+    Storage target = storage;
+    if (target != null && hasUnsavedChanges) {
+      hasUnsavedChanges = false;
+      List<GroupWatermark> watermarks = table.getAll();
+      lastSave =
+          lastSave
+              .thenApplyAsync(_ -> target.file().write(watermarks), target.blockingExecutor())
+              .exceptionally(_ -> false)
+              .thenAcceptAsync(isSaved -> hasUnsavedChanges |= !isSaved, coreExecutor);
+    }
+    return lastSave;
+  }
+}
