@@ -4,8 +4,8 @@ package io.rejoindb.server.transport;
 public enum Purpose {
   /** The messages of every core that the two processes host. */
   CONSENSUS(256 << 20),
-  /** One transfer of a checkpoint and log. */
-  IMAGE(4 << 20),
+  /** One transfer of a checkpoint and log. A frame may hold the largest log entry. */
+  IMAGE(256 << 20),
   /** Leader hints, addresses and outside watermarks. */
   GOSSIP(4 << 20);
 

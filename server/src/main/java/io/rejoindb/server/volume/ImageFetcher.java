@@ -1,0 +1,142 @@
+package io.rejoindb.server.volume;
+
+import io.netty.channel.Channel;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.storage.ImageImport;
+import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches and stages images on one background thread. The core's thread calls it. */
+final class ImageFetcher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ImageFetcher.class);
+
+  private final Volume volume;
+  private final StorageSupervisor supervisor;
+  private final Function<Peer, CompletableFuture<Channel>> connector;
+  private final ExecutorService executor = BackgroundThreads.createExecutor("image-fetcher", 1);
+  private volatile @Nullable Fetch current;
+  private volatile @Nullable TransferProgress progress;
+
+  /** Whether a failed fetch, or an earlier process, may have left files to resume from. */
+  private boolean mayHaveAbandonedImage = true;
+
+  ImageFetcher(
+      Volume volume,
+      StorageSupervisor supervisor,
+      Function<Peer, CompletableFuture<Channel>> connector) {
+    this.volume = volume;
+    this.supervisor = supervisor;
+    this.connector = connector;
+  }
+
+  @Nullable TransferProgress getProgress() {
+    return progress;
+  }
+
+  void fetchImage(Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+    cancelFetch();
+    Fetch fetch = new Fetch(source, includeLog, connector.apply(source));
+    current = fetch;
+    mayHaveAbandonedImage = false;
+    executor.execute(() ->
+        supervisor.run(() -> {
+          Optional<StagedImage> image = fetch.run();
+          supervisor.deliver(() -> completeFetch(fetch, image, onStaged));
+        }));
+  }
+
+  void discardImage() {
+    cancelFetch();
+    mayHaveAbandonedImage = false;
+    executor.execute(() -> supervisor.run(volume::discardImage));
+  }
+
+  /** Frees the space of a partial image, once the replica has gone on without it. */
+  void discardAbandonedImage() {
+    if (mayHaveAbandonedImage) {
+      discardImage();
+    }
+  }
+
+  /**
+   * Holds back later fetches and discards, which would otherwise touch the image being installed.
+   */
+  void suspendUntil(CompletableFuture<Void> installed) {
+    executor.execute(() -> supervisor.run(installed::join));
+  }
+
+  @Override
+  public void close() {
+    cancelFetch();
+    executor.close();
+  }
+
+  private void completeFetch(
+      Fetch fetch, Optional<StagedImage> image, Consumer<Optional<StagedImage>> onStaged) {
+    if (!fetch.cancelled) {
+      mayHaveAbandonedImage = image.isEmpty();
+      onStaged.accept(image);
+    }
+  }
+
+  private void cancelFetch() {
+    Fetch fetch = current;
+    if (fetch != null) {
+      fetch.cancel();
+    }
+  }
+
+  private final class Fetch {
+    private final Peer source;
+    private final boolean includeLog;
+    private final CompletableFuture<Channel> channel;
+    private final CompletableFuture<FrameConnection> connection;
+    private volatile boolean cancelled;
+
+    Fetch(Peer source, boolean includeLog, CompletableFuture<Channel> channel) {
+      this.source = source;
+      this.includeLog = includeLog;
+      this.channel = channel;
+      this.connection = channel.thenApply(FrameConnection::attach);
+    }
+
+    void cancel() {
+      cancelled = true;
+      connection.completeExceptionally(new ImageUnavailableException("the fetch was cancelled"));
+      connection.thenAccept(FrameConnection::close);
+      channel.thenAccept(Channel::close);
+    }
+
+    /** A failure of the peer, the connection or for lack of space ends only this fetch. */
+    Optional<StagedImage> run() throws IOException {
+      progress = new TransferProgress(source.name(), 0, 0);
+      try (ImageSource image = RemoteImage.open(connection, includeLog);
+          ImageImport staging = volume.beginImport(image)) {
+        long totalBytes = image.getManifest().sumFileBytes();
+        while (staging.copyNext()) {
+          progress = new TransferProgress(source.name(), staging.getCompletedBytes(), totalBytes);
+        }
+        return Optional.of(staging.finish());
+      } catch (ImageUnavailableException | DiskFullException failure) {
+        if (!cancelled) {
+          LOGGER.warn("Cannot fetch an image from {}: {}", source, failure.getMessage());
+        }
+        return Optional.empty();
+      } finally {
+        progress = null;
+      }
+    }
+  }
+}

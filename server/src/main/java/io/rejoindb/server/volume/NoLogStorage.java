@@ -1,0 +1,51 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.port.StagedImage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The base of a storage port whose core never writes a log: a witness, or a refused volume. */
+public abstract class NoLogStorage implements ReplicaStorage {
+  @Override
+  public void appendEntries(List<LogEntry> entries, Runnable onDurable) {
+    throw createFailure("appendEntries");
+  }
+
+  @Override
+  public void readEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+    throw createFailure("readEntries");
+  }
+
+  @Override
+  public void applyEntries(List<LogEntry> entries, Runnable onApplied) {
+    throw createFailure("applyEntries");
+  }
+
+  @Override
+  public void retainLog(@Nullable LogIndex firstIndex) {}
+
+  @Override
+  public void fetchImage(
+      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+    throw createFailure("fetchImage");
+  }
+
+  @Override
+  public void discardImage() {}
+
+  @Override
+  public void installImage(Runnable onDurable) {
+    throw createFailure("installImage");
+  }
+
+  private static IllegalStateException createFailure(String operation) {
+    return new IllegalStateException(operation + " was called on a storage that has no log");
+  }
+}

@@ -1,0 +1,22 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.storage.disk.CorruptDataException;
+
+/** What the storage tells its host. Every method runs on the core's executor. */
+public interface StorageListener {
+  /** The log has dropped the entries up to {@code base}. The host tells the core. */
+  void onLogCompacted(LogPosition base);
+
+  /** A write is waiting for free space and is being retried, or none is any longer. */
+  void onDiskFullChanged(boolean diskFull);
+
+  /**
+   * The volume's data is corrupt, and no further callback runs. The host drops the core, calls
+   * {@link ThreadedReplicaStorage#setDataAsideAndClose}, and opens the volume again.
+   */
+  void onCorruption(CorruptDataException corruption);
+
+  /** An operation failed for good, and no further callback runs. The process exits. */
+  void onFailure(Throwable failure);
+}

@@ -1,0 +1,120 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.DiskFullException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+
+/** Runs volume operations: retries them on a full disk, and stops everything after a failure. */
+final class StorageSupervisor {
+  static final Duration DISK_FULL_RETRY_INTERVAL = Duration.ofMillis(200);
+
+  /** A blocking operation on a volume. */
+  interface Operation {
+    void run() throws IOException;
+  }
+
+  private final Executor coreExecutor;
+  private final StorageListener listener;
+  private final AtomicBoolean stopped = new AtomicBoolean();
+  private volatile CompletableFuture<Void> pendingCompletion = new CompletableFuture<>();
+  private int waitingOperationCount;
+
+  StorageSupervisor(Executor coreExecutor, StorageListener listener) {
+    this.coreExecutor = coreExecutor;
+    this.listener = listener;
+  }
+
+  boolean isStopped() {
+    return stopped.get();
+  }
+
+  /** Prevents any further operation and callback. */
+  void stop() {
+    stopped.set(true);
+    pendingCompletion.cancel(false);
+  }
+
+  /**
+   * Returns a future for one thread to wait for another's operation. It is cancelled when the
+   * storage stops, since the operation may then never run. One is pending at a time.
+   */
+  CompletableFuture<Void> createCompletion() {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    pendingCompletion = completion;
+    return completion;
+  }
+
+  /** Runs {@code callback} on the core's executor, unless the storage has stopped by then. */
+  void deliver(Runnable callback) {
+    if (!isStopped()) {
+      coreExecutor.execute(() -> {
+        if (!isStopped()) {
+          callback.run();
+        }
+      });
+    }
+  }
+
+  /** Runs {@code operation} unless the storage has stopped. Any failure stops it. */
+  void run(Operation operation) {
+    try {
+      if (!isStopped()) {
+        operation.run();
+      }
+    } catch (IOException | RuntimeException | Error failure) {
+      fail(failure);
+    }
+  }
+
+  /** Repeats {@code operation} while the disk is full, calling {@code reclaimSpace} in between. */
+  void retryWhileDiskFull(Operation operation, Runnable reclaimSpace) throws IOException {
+    boolean waiting = false;
+    while (true) {
+      try {
+        operation.run();
+        break;
+      } catch (DiskFullException full) {
+        if (isStopped()) {
+          throw full;
+        }
+        if (!waiting) {
+          waiting = true;
+          changeWaitingCount(1);
+        }
+        reclaimSpace.run();
+        LockSupport.parkNanos(DISK_FULL_RETRY_INTERVAL.toNanos());
+      }
+    }
+    if (waiting) {
+      changeWaitingCount(-1);
+    }
+  }
+
+  /** Stops the storage, and reports the first failure. */
+  void fail(Throwable failure) {
+    if (stopped.compareAndSet(false, true)) {
+      pendingCompletion.cancel(false);
+      coreExecutor.execute(() -> {
+        if (failure instanceof CorruptDataException corruption) {
+          listener.onCorruption(corruption);
+        } else {
+          listener.onFailure(failure);
+        }
+      });
+    }
+  }
+
+  private synchronized void changeWaitingCount(int change) {
+    boolean wasFull = waitingOperationCount > 0;
+    waitingOperationCount += change;
+    boolean full = waitingOperationCount > 0;
+    if (full != wasFull) {
+      deliver(() -> listener.onDiskFullChanged(full));
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.rejoindb.server.volume;
+
+import io.netty.channel.Channel;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.storage.Volume;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The core's storage port on a {@link Volume}. The log writer and the applier have a thread each.
+ * Catch-up reads, maintenance and image transfers run on threads that exist only while there is
+ * such work, so none of them delays a sync.
+ */
+public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
+  private final Volume volume;
+  private final StorageListener listener;
+  private final StorageSupervisor supervisor;
+  private final StorageMetrics metrics = new StorageMetrics();
+  private final ExecutorService reader = BackgroundThreads.createExecutor("log-reader", 1);
+  private final ExecutorService maintainer = BackgroundThreads.createExecutor("log-maintenance", 1);
+  private final AtomicBoolean maintenancePending = new AtomicBoolean();
+  private final MergingWorker writer;
+  private final MergingWorker applier;
+  private final ImageFetcher fetcher;
+  private final ImageServer imageServer;
+
+  /** Odd while an image is being installed. Written on the core's thread only. */
+  private final AtomicLong installPhase = new AtomicLong();
+
+  /** The base that the core knows. Used on the core's thread only. */
+  private LogPosition reportedBase;
+
+  /**
+   * Starts the threads, and takes over {@code volume}.
+   *
+   * @param coreExecutor runs each callback as an event of the core, in submission order
+   * @param imageConnector opens an authenticated, framed image connection to a peer
+   */
+  public ThreadedReplicaStorage(
+      Volume volume,
+      Executor coreExecutor,
+      Function<Peer, CompletableFuture<Channel>> imageConnector,
+      StorageListener listener) {
+    this.volume = volume;
+    this.listener = listener;
+    this.supervisor = new StorageSupervisor(coreExecutor, listener);
+    this.reportedBase = volume.getLogSummary().base();
+    this.fetcher = new ImageFetcher(volume, supervisor, imageConnector);
+    this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
+    this.writer =
+        new MergingWorker("log-writer", supervisor, this::writeEntries, this::scheduleMaintenance);
+    this.applier =
+        new MergingWorker("applier", supervisor, volume::applyEntries, this::scheduleMaintenance);
+    scheduleMaintenance();
+  }
+
+  /** Returns the server of this volume's images, which is closed with this storage. */
+  public ImageServer getImageServer() {
+    return imageServer;
+  }
+
+  public StorageMetrics getMetrics() {
+    return metrics;
+  }
+
+  /** Returns the progress of the image that is being fetched, or null. Thread-safe. */
+  public @Nullable TransferProgress getTransferProgress() {
+    return fetcher.getProgress();
+  }
+
+  @Override
+  public void saveState(DurableState state, Runnable onDurable) {
+    writer.submit(new Task.Action(() -> volume.saveState(state), onDurable));
+  }
+
+  @Override
+  public void appendEntries(List<LogEntry> entries, Runnable onDurable) {
+    writer.submit(new Task.Entries(List.copyOf(entries), onDurable));
+  }
+
+  @Override
+  public void readEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+    reader.execute(() ->
+        supervisor.run(() -> {
+          List<LogEntry> entries = volume.readEntries(firstIndex, lastIndex, maxByteCount);
+          supervisor.deliver(() -> onRead.accept(entries));
+        }));
+  }
+
+  @Override
+  public void applyEntries(List<LogEntry> entries, Runnable onApplied) {
+    applier.submit(new Task.Entries(List.copyOf(entries), onApplied));
+  }
+
+  @Override
+  public void retainLog(@Nullable LogIndex firstIndex) {
+    volume.retainLog(firstIndex);
+  }
+
+  @Override
+  public void fetchImage(
+      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+    fetcher.fetchImage(source, includeLog, onStaged);
+  }
+
+  @Override
+  public void discardImage() {
+    fetcher.discardImage();
+  }
+
+  @Override
+  public void installImage(Runnable onDurable) {
+    installPhase.incrementAndGet();
+    CompletableFuture<Void> installed = supervisor.createCompletion();
+    fetcher.suspendUntil(installed);
+    // It runs on the applier, after the earlier applies, while the writer waits in its own order.
+    Task install =
+        new Task.Action(
+            () -> {
+              volume.installImage();
+              installed.complete(null);
+            },
+            () -> {});
+    writer.submit(
+        new Task.Action(
+            () -> {
+              applier.submit(install);
+              installed.join();
+            },
+            () -> {
+              installPhase.incrementAndGet();
+              reportedBase = volume.getLogSummary().base();
+              scheduleMaintenance();
+              onDurable.run();
+            }));
+  }
+
+  /**
+   * Stops, durably gives up the volume's data and closes it; see {@link Volume#setDataAside}. It
+   * blocks, so it is not called on the core's thread.
+   */
+  public void setDataAsideAndClose() throws IOException {
+    stopThreads();
+    try (volume) {
+      volume.setDataAside();
+    }
+  }
+
+  /**
+   * Drops the operations that have not started, waits for the others and closes the volume. It
+   * blocks, so it is not called on the core's thread.
+   */
+  @Override
+  public void close() throws IOException {
+    stopThreads();
+    volume.close();
+  }
+
+  private void stopThreads() {
+    supervisor.stop();
+    writer.close();
+    applier.close();
+    fetcher.close();
+    imageServer.close();
+    reader.close();
+    maintainer.close();
+  }
+
+  private void writeEntries(List<LogEntry> entries) throws IOException {
+    metrics.measureSync(() -> volume.appendEntries(entries));
+    if (volume.isMaintenanceDue()) {
+      scheduleMaintenance();
+    }
+  }
+
+  private void scheduleMaintenance() {
+    if (maintenancePending.compareAndSet(false, true)) {
+      maintainer.execute(() -> supervisor.run(this::runMaintenance));
+    }
+  }
+
+  private void runMaintenance() throws IOException {
+    long phase = installPhase.get();
+    LogPosition base = volume.runMaintenance();
+    if (volume.isMaintenanceDue()) {
+      // The disk is full. Without a pause, every append would start another attempt.
+      LockSupport.parkNanos(StorageSupervisor.DISK_FULL_RETRY_INTERVAL.toNanos() / 10);
+    }
+    maintenancePending.set(false);
+    supervisor.deliver(() -> reportCompaction(phase, base));
+  }
+
+  /** A base from before or during an install may belong to the other log, and is dropped. */
+  private void reportCompaction(long phase, LogPosition base) {
+    if (phase == installPhase.get()
+        && phase % 2 == 0
+        && base.index().isAfter(reportedBase.index())) {
+      reportedBase = base;
+      listener.onLogCompacted(base);
+      fetcher.discardAbandonedImage();
+    }
+  }
+}

@@ -1,0 +1,6 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.consensus.model.MemberName;
+
+/** How much of an image's checkpoint has been staged. The total is 0 until the source is ready. */
+public record TransferProgress(MemberName source, long completedBytes, long totalBytes) {}
