@@ -51,8 +51,12 @@ final class StorageSupervisor {
 
   /** Runs {@code callback} on the core's executor, unless the storage has stopped by then. */
   void deliver(Runnable callback) {
+    deliver(coreExecutor, callback);
+  }
+
+  void deliver(Executor executor, Runnable callback) {
     if (!isStopped()) {
-      coreExecutor.execute(() -> {
+      executor.execute(() -> {
         if (!isStopped()) {
           callback.run();
         }

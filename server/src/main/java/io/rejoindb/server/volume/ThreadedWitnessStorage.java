@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 
 /** The storage ports of a witness process. The saves that are pending share one write and sync. */
 public final class ThreadedWitnessStorage implements Closeable {
-  private record Save(GroupId group, DurableState state, Runnable onDurable) {}
+  private record Save(GroupId group, DurableState state, Executor executor, Runnable onDurable) {}
 
   private final WitnessVolume volume;
   private final StorageSupervisor supervisor;
@@ -23,18 +23,18 @@ public final class ThreadedWitnessStorage implements Closeable {
   /**
    * Starts the writer, and takes over {@code volume}.
    *
-   * @param coreExecutor runs each callback on the cores' thread, in submission order
+   * @param listenerExecutor runs the calls to {@code listener}
    */
   public ThreadedWitnessStorage(
-      WitnessVolume volume, Executor coreExecutor, StorageListener listener) {
+      WitnessVolume volume, Executor listenerExecutor, StorageListener listener) {
     this.volume = volume;
-    this.supervisor = new StorageSupervisor(coreExecutor, listener);
+    this.supervisor = new StorageSupervisor(listenerExecutor, listener);
     this.writer = new BatchWorker<>("witness-writer", this::writeStates);
   }
 
-  /** Returns the port of {@code group}'s core. Its callbacks run from the shared executor. */
-  public ReplicaStorage forGroup(GroupId group) {
-    return new GroupStorage(group);
+  /** Returns the port of {@code group}'s core. Its callbacks run on {@code coreExecutor}. */
+  public ReplicaStorage forGroup(GroupId group, Executor coreExecutor) {
+    return new GroupStorage(group, coreExecutor);
   }
 
   public StorageMetrics getMetrics() {
@@ -49,25 +49,26 @@ public final class ThreadedWitnessStorage implements Closeable {
     volume.close();
   }
 
-  private void writeStates(List<Save> batch) {
-    List<Save> saves = List.copyOf(batch);
+  private void writeStates(List<Save> saves) {
     Map<GroupId, DurableState> latest = new HashMap<>();
     saves.forEach(save -> latest.put(save.group(), save.state()));
     StorageSupervisor.Operation write = () -> metrics.measureSync(() -> volume.saveStates(latest));
     supervisor.run(() -> supervisor.retryWhileDiskFull(write, () -> {}));
-    supervisor.deliver(() -> saves.forEach(save -> save.onDurable().run()));
+    saves.forEach(save -> supervisor.deliver(save.executor(), save.onDurable()));
   }
 
   private final class GroupStorage extends NoLogStorage {
     private final GroupId group;
+    private final Executor coreExecutor;
 
-    GroupStorage(GroupId group) {
+    GroupStorage(GroupId group, Executor coreExecutor) {
       this.group = group;
+      this.coreExecutor = coreExecutor;
     }
 
     @Override
     public void saveState(DurableState state, Runnable onDurable) {
-      writer.submit(new Save(group, state, onDurable));
+      writer.submit(new Save(group, state, coreExecutor, onDurable));
     }
   }
 }
