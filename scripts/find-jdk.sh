@@ -1,10 +1,11 @@
-# Sourced by ./mvnw and ./rejoindb. Exports JAVA_HOME as a JDK 25 or later, or exits with a message.
+# Sourced by ./mvnw and ./rejoindb. Exports JAVA_HOME as a JDK 25 or later and sets jdk_version,
+# or exits with a message.
 
 is_supported_jdk() {
   [ -x "$1/bin/java" ] && [ -r "$1/release" ] || return 1
-  while IFS='=".-' read -r release_key _ release_major _; do
+  while IFS='="' read -r release_key _ jdk_version _; do
     if [ "$release_key" = JAVA_VERSION ]; then
-      [ "$release_major" -ge 25 ]
+      [ "${jdk_version%%[.-]*}" -ge 25 ]
       return
     fi
   done <"$1/release"

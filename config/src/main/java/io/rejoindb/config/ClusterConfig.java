@@ -14,7 +14,7 @@ import org.tomlj.TomlTable;
 /** A validated, immutable {@code cluster.toml}. Loading it reads no other file. */
 public final class ClusterConfig {
   public static final String FILE_NAME = "cluster.toml";
-  static final String BOOTSTRAP_FILE_NAME = "bootstrap.toml";
+  static final String BOOTSTRAP_FILE_NAME = "bootstrap.json";
 
   private final Path file;
   private final TomlTable table;

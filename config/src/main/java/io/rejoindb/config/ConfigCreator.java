@@ -18,6 +18,11 @@ import java.util.UUID;
 public final class ConfigCreator {
   private static final String LOOPBACK_HOST = "127.0.0.1";
 
+  private static final String UNSPENT_BOOTSTRAP_FILE =
+      """
+      {"format": 1, "cluster_id": "CLUSTER_ID", "spent": false, "groups": {}}
+      """;
+
   private ConfigCreator() {}
 
   /** Creates a cluster whose processes have consecutive loopback ports from {@code basePort}. */
@@ -55,7 +60,7 @@ public final class ConfigCreator {
         addressFile, AddressFile.formatAddresses(addresses), TextFiles.WORLD_READABLE);
     TextFiles.createFile(
         bootstrapFile,
-        "format = 1\ncluster_id = \"" + clusterId + "\"\nspent = false\n",
+        UNSPENT_BOOTSTRAP_FILE.replace("CLUSTER_ID", clusterId.toString()),
         TextFiles.OWNER_ONLY);
     TextFiles.createFile(
         configFile, formatConfig(clusterId, layout, overrides), TextFiles.WORLD_READABLE);

@@ -1,0 +1,127 @@
+package io.rejoindb.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.ClusterStatus;
+import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RequestResult;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes and administers one cluster. Thread-safe, and holds no connection between calls. The
+ * operations are in {@link io.rejoindb.admin.operation}.
+ */
+public final class AdminClient {
+  public static final Duration DEFAULT_STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ClusterConfig config;
+  private final ProcessGateway gateway;
+
+  public AdminClient(ClusterConfig config, ProcessGateway gateway) {
+    this.config = config;
+    this.gateway = gateway;
+  }
+
+  public static AdminClient open(ClusterConfig config) {
+    return open(config, null, DEFAULT_STATUS_TIMEOUT);
+  }
+
+  /**
+   * Creates a client.
+   *
+   * @param addressFile replaces the configured address file; it is reread when it changes
+   * @param statusTimeout after which a silent process counts as unreachable
+   */
+  public static AdminClient open(
+      ClusterConfig config, @Nullable Path addressFile, Duration statusTimeout) {
+    return new AdminClient(config, new HttpGateway(config, addressFile, statusTimeout));
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ProcessGateway getGateway() {
+    return gateway;
+  }
+
+  public ClusterStatus getStatus() {
+    return getStatus(config.getLayout().getGroups());
+  }
+
+  public ClusterStatus getStatus(Collection<GroupId> groups) {
+    return ClusterStatus.create(
+        config.getLayout().name(),
+        config.getClusterId(),
+        observeGroups(groups).stream().map(GroupAnalysis::analyze).toList());
+  }
+
+  public GroupStatus getGroupStatus(GroupId group) {
+    return GroupAnalysis.analyze(observeGroup(group));
+  }
+
+  /**
+   * Polls until every one of {@code groups} satisfies {@code condition} in one status.
+   *
+   * @throws AdminException at the timeout, with the state of a group that does not
+   */
+  public ClusterStatus waitUntil(
+      Collection<GroupId> groups, Predicate<GroupStatus> condition, Poller poller) {
+    while (true) {
+      ClusterStatus status = getStatus(groups);
+      List<GroupStatus> pending = status.groups().stream().filter(condition.negate()).toList();
+      if (pending.isEmpty()) {
+        return status;
+      }
+      poller.waitFor(
+          "%d of %d groups. %s"
+              .formatted(
+                  pending.size(), groups.size(), StatusText.formatProblem(pending.getFirst())));
+    }
+  }
+
+  /** Waits until every group serves and all its members, witnesses included, are voters. */
+  public ClusterStatus waitUntilHealthy(Duration timeout) {
+    return waitUntil(
+        config.getLayout().getGroups(), GroupStatus::healthy, new Poller(timeout, _ -> {}));
+  }
+
+  public GroupView observeGroup(GroupId group) {
+    return observeGroups(List.of(group)).getFirst();
+  }
+
+  /** Asks every process of {@code groups} for its status, concurrently. */
+  public List<GroupView> observeGroups(Collection<GroupId> groups) {
+    return new ClusterSurvey(config.getLayout(), gateway).observeGroups(groups);
+  }
+
+  /** Sends {@code action} to the process that gave {@code target}, which must have an address. */
+  public RequestResult send(Observation target, GroupId group, AdminAction action) {
+    return gateway.send(target.name(), requireNonNull(target.address()), group, action);
+  }
+
+  /** Returns the group of a data member, or throws {@link AdminException}. */
+  public GroupId getGroupOf(MemberName name) {
+    ClusterLayout layout = config.getLayout();
+    return layout
+        .findGroup(name)
+        .orElseThrow(() ->
+            new AdminException(
+                "%s is not a data member of this cluster; expected %s-GROUP-MEMBER with GROUP from 0 to %d"
+                    .formatted(name, layout.name(), layout.groupCount() - 1)));
+  }
+}

@@ -1,0 +1,105 @@
+package io.rejoindb.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One round of status requests. A witness is asked once, however many groups it serves. */
+final class ClusterSurvey {
+  private record Target(MemberName name, @Nullable Address address) {}
+
+  private final ClusterLayout layout;
+  private final ProcessGateway gateway;
+  private final Map<MemberName, Address> addresses;
+  private final Map<Target, Observation> observations = new HashMap<>();
+
+  ClusterSurvey(ClusterLayout layout, ProcessGateway gateway) {
+    this.layout = layout;
+    this.gateway = gateway;
+    this.addresses = gateway.readAddresses();
+  }
+
+  /**
+   * Asks at the configured addresses, and then at the addresses in each group's membership where
+   * that found another process than the seat's: the address file may be out of date.
+   */
+  List<GroupView> observeGroups(Collection<GroupId> groups) {
+    Map<GroupId, Set<MemberName>> namesByGroup = listNames(groups);
+    observeTargets(namesByGroup.values().stream().flatMap(Set::stream).map(this::getTarget));
+    List<GroupView> views = new ArrayList<>();
+    namesByGroup.forEach((group, names) ->
+        views.add(new GroupView(group, layout, names.stream().map(this::getObservation).toList())));
+    observeTargets(views.stream().flatMap(view -> findSeatTargets(view).stream()));
+    return views.stream().map(this::addSeatObservations).toList();
+  }
+
+  private Map<GroupId, Set<MemberName>> listNames(Collection<GroupId> groups) {
+    Map<GroupId, Set<MemberName>> namesByGroup = new LinkedHashMap<>();
+    for (GroupId group : groups) {
+      Set<MemberName> names = new LinkedHashSet<>(layout.getMembers(group));
+      names.addAll(layout.getWitnesses(group));
+      namesByGroup.put(group, names);
+    }
+    for (MemberName name : addresses.keySet()) {
+      layout.findGroup(name).map(namesByGroup::get).ifPresent(names -> names.add(name));
+    }
+    return namesByGroup;
+  }
+
+  private static List<Target> findSeatTargets(GroupView view) {
+    return view.getSeats().stream()
+        .filter(
+            seat -> seat.address() != null && !seat.isAbsent() && !view.isOccupantObserved(seat))
+        .map(seat -> new Target(seat.name(), seat.address()))
+        .toList();
+  }
+
+  private GroupView addSeatObservations(GroupView view) {
+    GroupView result = view;
+    for (Target target : findSeatTargets(view)) {
+      Observation observation = requireNonNull(observations.get(target));
+      // A process at the configured address is the scheduler's latest, so it takes precedence.
+      if (observation.status() != null && view.getObservation(target.name()).status() == null) {
+        result = result.withObservation(observation);
+      }
+    }
+    return result;
+  }
+
+  private void observeTargets(Stream<Target> targets) {
+    List<Target> newTargets =
+        targets.distinct().filter(target -> !observations.containsKey(target)).toList();
+    Iterator<Observation> results = Parallel.map(newTargets, this::observe).iterator();
+    newTargets.forEach(target -> observations.put(target, results.next()));
+  }
+
+  private Observation observe(Target target) {
+    return target.address() == null
+        ? Observation.ofUnknownAddress(target.name())
+        : gateway.observe(target.name(), target.address());
+  }
+
+  private Target getTarget(MemberName name) {
+    return new Target(name, addresses.get(name));
+  }
+
+  private Observation getObservation(MemberName name) {
+    return requireNonNull(observations.get(getTarget(name)));
+  }
+}

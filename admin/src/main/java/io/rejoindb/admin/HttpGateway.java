@@ -1,0 +1,107 @@
+package io.rejoindb.admin;
+
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Endpoints;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.Secrets;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RequestResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link ProcessGateway} of a real cluster. */
+final class HttpGateway implements ProcessGateway {
+  private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final HttpTransport transport;
+  private final AddressBook addressBook;
+  private final Secrets secrets;
+  private final String statusPassword;
+  private final Duration statusTimeout;
+
+  HttpGateway(ClusterConfig config, @Nullable Path addressFile, Duration statusTimeout) {
+    this.transport = new HttpTransport(config);
+    this.addressBook = AddressBook.open(config, addressFile);
+    this.secrets = config.getSecrets();
+    this.statusTimeout = statusTimeout;
+    // Status requests go to every listed address, so they carry the weakest password at hand.
+    AccessRole role =
+        Arrays.stream(AccessRole.values())
+            .filter(candidate -> Files.exists(secrets.getPasswordFile(candidate)))
+            .findFirst()
+            .orElse(AccessRole.READ_ONLY);
+    this.statusPassword = secrets.readPassword(role);
+  }
+
+  @Override
+  public Map<MemberName, Address> readAddresses() {
+    addressBook.reload();
+    return addressBook.getAddresses();
+  }
+
+  @Override
+  public Observation observe(MemberName name, Address address) {
+    var request = new HttpTransport.Request(Endpoints.STATUS, statusPassword, null, statusTimeout);
+    try {
+      return Observation.ofStatus(address, call(name, address, request, ProcessStatus.class));
+    } catch (IOException e) {
+      return Observation.ofFailure(name, address, HttpTransport.describeFailure(e));
+    }
+  }
+
+  @Override
+  public List<RecentEvents.Event> fetchEvents(MemberName name, Address address) {
+    var request = new HttpTransport.Request(Endpoints.EVENTS, statusPassword, null, statusTimeout);
+    try {
+      return call(name, address, request, RecentEvents.class).events();
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public RequestResult send(MemberName name, Address address, GroupId group, AdminAction action) {
+    String path =
+        Endpoints.ACTION_PREFIX + action.getName() + "?" + Endpoints.GROUP_PARAMETER + "=" + group;
+    String password = secrets.readPassword(AccessRole.ADMINISTRATOR);
+    var request = new HttpTransport.Request(path, password, Json.format(action), ACTION_TIMEOUT);
+    try {
+      return call(name, address, request, RequestResult.class);
+    } catch (IOException e) {
+      return RequestResult.reject(HttpTransport.describeFailure(e));
+    }
+  }
+
+  private <T> T call(
+      MemberName name, Address address, HttpTransport.Request request, Class<T> responseType)
+      throws IOException {
+    HttpTransport.Response response = transport.send(name, address, request);
+    if (!response.isOk()) {
+      throw new IOException("HTTP " + response.statusCode() + ": " + sanitize(response.body()));
+    }
+    try {
+      return Json.parse(response.body(), responseType);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("the response is " + sanitize(String.valueOf(e.getMessage())), e);
+    }
+  }
+
+  /** Any program may listen at a recycled address, and its text ends up on a terminal. */
+  private static String sanitize(String text) {
+    return text.substring(0, Math.min(text.length(), 200)).replaceAll("\\p{Cc}+", " ");
+  }
+}

@@ -1,0 +1,149 @@
+package io.rejoindb.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.protocol.Endpoints;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.config.Ports;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one blocking HTTP request to one process, over TLS if the configuration says so. */
+public final class HttpTransport {
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  /** A response with any status code. */
+  public record Response(int statusCode, String body) {
+    public boolean isOk() {
+      return statusCode == HttpURLConnection.HTTP_OK;
+    }
+  }
+
+  /** A GET request, or a POST request if it has a {@code body}. */
+  public record Request(
+      String pathAndQuery, @Nullable String password, @Nullable String body, Duration timeout) {}
+
+  private final ClusterId clusterId;
+  private final @Nullable SSLSocketFactory tlsSocketFactory;
+
+  public HttpTransport(ClusterConfig config) {
+    clusterId = config.getClusterId();
+    tlsSocketFactory =
+        config.findTlsFiles().map(files -> createSocketFactory(files.caFile())).orElse(null);
+  }
+
+  /** Sends {@code request} to the process {@code name}, whose base port is in {@code address}. */
+  public Response send(MemberName name, Address address, Request request) throws IOException {
+    HttpURLConnection connection = openConnection(address, request);
+    try {
+      connection.setRequestProperty(Endpoints.CLUSTER_HEADER, clusterId.toString());
+      connection.setRequestProperty(Endpoints.MEMBER_HEADER, name.value());
+      if (request.password() != null) {
+        connection.setRequestProperty("Authorization", "Bearer " + request.password());
+      }
+      if (request.body() != null) {
+        writeBody(connection, request.body().getBytes(UTF_8));
+      }
+      return readResponse(connection);
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  /** Describes a failure of {@link #send} in a few words. */
+  public static String describeFailure(IOException failure) {
+    return switch (failure) {
+      case ConnectException _ -> "connection refused";
+      case SocketTimeoutException _ -> "no answer before the timeout";
+      case UnknownHostException _ -> "the host name does not resolve";
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+
+  private HttpURLConnection openConnection(Address address, Request request) throws IOException {
+    String scheme = tlsSocketFactory == null ? "http://" : "https://";
+    Address httpAddress = new Address(address.host(), Ports.getHttpPort(address));
+    URI uri = URI.create(scheme + httpAddress + request.pathAndQuery());
+    var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection tlsConnection) {
+      tlsConnection.setSSLSocketFactory(requireNonNull(tlsSocketFactory));
+    }
+    connection.setConnectTimeout(Math.toIntExact(request.timeout().toMillis()));
+    connection.setReadTimeout(Math.toIntExact(request.timeout().toMillis()));
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Connection", "close");
+    return connection;
+  }
+
+  private static void writeBody(HttpURLConnection connection, byte[] body) throws IOException {
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setDoOutput(true);
+    // Streaming mode also turns off the automatic repetition of a failed POST.
+    connection.setFixedLengthStreamingMode(body.length);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(body);
+    }
+  }
+
+  private static Response readResponse(HttpURLConnection connection) throws IOException {
+    InputStream body;
+    try {
+      body = connection.getInputStream();
+    } catch (SocketTimeoutException | ConnectException | UnknownHostException e) {
+      throw e;
+    } catch (IOException e) {
+      body = connection.getErrorStream();
+      if (body == null) {
+        throw e;
+      }
+    }
+    try (InputStream input = body) {
+      String text = new String(input.readNBytes(MAX_RESPONSE_BYTES), UTF_8);
+      return new Response(connection.getResponseCode(), text.strip());
+    }
+  }
+
+  private static SSLSocketFactory createSocketFactory(Path caFile) {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+      var trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(caFile + ": cannot load tls.ca_file: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.rejoindb.admin;
+
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.List;
+import java.util.Map;
+
+/** Reaches the processes of one cluster. Implementations are thread-safe. */
+public interface ProcessGateway {
+  /** Returns the configured address of every name that has one, as of now. */
+  Map<MemberName, Address> readAddresses();
+
+  /** Asks for a process's status. A failure is part of the result. */
+  Observation observe(MemberName name, Address address);
+
+  /** Returns a process's recent events, or none if it does not answer. */
+  List<RecentEvents.Event> fetchEvents(MemberName name, Address address);
+
+  /** Sends {@code action} to a process's core for {@code group}. A failure is a rejection. */
+  RequestResult send(MemberName name, Address address, GroupId group, AdminAction action);
+}

@@ -1,0 +1,65 @@
+package io.rejoindb.admin.operation;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.List;
+
+/** {@code force-recover} (protocol rule 5): starts a new history from the best surviving log. */
+public final class ForcedRecovery {
+  private final AdminClient client;
+
+  public ForcedRecovery(AdminClient client) {
+    this.client = client;
+  }
+
+  /** Returns the groups that only their lost volumes or a forced recovery can bring back. */
+  public List<GroupId> findEligibleGroups() {
+    return client.getStatus().groups().stream()
+        .filter(group ->
+            group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
+                || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK)
+        .map(GroupStatus::id)
+        .toList();
+  }
+
+  /**
+   * Recovers {@code group}, which may lose acknowledged writes, and waits until it serves.
+   *
+   * @return a sentence that says what was done
+   */
+  public String recoverGroup(GroupId group, Poller poller) {
+    while (true) {
+      GroupView view = client.observeGroup(group);
+      if (view.findLeader().isPresent()) {
+        return "Group " + group + " is available; nothing was changed.";
+      }
+      GroupView.Responder source = findBestLog(view);
+      RequestResult result =
+          client.send(source.observation(), group, new AdminAction.ForceRecover(true));
+      if (result.accepted()) {
+        client.waitUntil(List.of(group), GroupStatus::available, poller);
+        return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
+            .formatted(group, source.name(), source.report().lastPosition().index());
+      }
+      poller.waitFor(source.name() + " to accept the forced recovery: " + result.detail());
+    }
+  }
+
+  private static GroupView.Responder findBestLog(GroupView view) {
+    return view.getResponders().stream()
+        .filter(responder -> responder.report().kind() == MemberKind.DATA)
+        .filter(responder -> responder.core().membership() != null)
+        .findFirst()
+        .orElseThrow(() ->
+            new AdminException(
+                "no running replica of group " + view.group() + " has a log to recover from"));
+  }
+}

@@ -1,0 +1,115 @@
+package io.rejoindb.admin.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.BootstrapPlan;
+import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A request to one core that only the administrator may make. Its fields are the JSON body. */
+public sealed interface AdminAction {
+  /** The action types by the last segment of their path. */
+  Map<String, Class<? extends AdminAction>> TYPES_BY_NAME =
+      Map.of(
+          "install-plan", InstallPlan.class,
+          "activate-plan", ActivatePlan.class,
+          "declare-lost", DeclareLost.class,
+          "force-recover", ForceRecover.class,
+          "transfer-leadership", TransferLeadership.class,
+          "replace-member", ReplaceMember.class);
+
+  /** Runs the action; only the core's thread may call this. */
+  RequestResult applyTo(Replica replica);
+
+  default String getName() {
+    return TYPES_BY_NAME.entrySet().stream()
+        .filter(entry -> entry.getValue().isInstance(this))
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+
+  /** See {@link Replica#installPlan}. */
+  record InstallPlan(HistoryId historyId, Membership membership) implements AdminAction {
+    public InstallPlan {
+      requireNonNull(historyId, "history_id is missing");
+      for (Seat seat : requireNonNull(membership, "membership is missing").seats()) {
+        requireNonNull(seat.name(), "a seat's name is missing");
+        requireNonNull(seat.kind(), "a seat's kind is missing");
+        requireNonNull(seat.role(), "a seat's role is missing");
+        if (seat.generation() != null) {
+          requireNonNull(seat.generation().id(), "a seat's generation id is missing");
+        }
+      }
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.installPlan(new BootstrapPlan(historyId, membership));
+    }
+  }
+
+  /** See {@link Replica#activatePlan}. */
+  record ActivatePlan(HistoryId historyId) implements AdminAction {
+    public ActivatePlan {
+      requireNonNull(historyId, "history_id is missing");
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.activatePlan(historyId);
+    }
+  }
+
+  /** See {@link Replica#declareLost}. */
+  record DeclareLost(MemberName name, Generation generation) implements AdminAction {
+    public DeclareLost {
+      requireNonNull(name, "name is missing");
+      requireNonNull(requireNonNull(generation, "generation is missing").id(), "id is missing");
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.declareLost(new LossDeclaration(name, generation));
+    }
+  }
+
+  /** See {@link Replica#forceRecover}. */
+  record ForceRecover(boolean acceptDataLoss) implements AdminAction {
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return acceptDataLoss
+          ? replica.forceRecover()
+          : RequestResult.reject("accept_data_loss must be true");
+    }
+  }
+
+  /** See {@link Replica#transferLeadership}. */
+  record TransferLeadership(@Nullable MemberName target) implements AdminAction {
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.transferLeadership(target);
+    }
+  }
+
+  /** See {@link Replica#replaceMember}. */
+  record ReplaceMember(MemberName oldName, MemberName newName) implements AdminAction {
+    public ReplaceMember {
+      requireNonNull(oldName, "old_name is missing");
+      requireNonNull(newName, "new_name is missing");
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.replaceMember(oldName, newName);
+    }
+  }
+}

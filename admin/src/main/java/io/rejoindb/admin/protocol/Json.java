@@ -1,0 +1,111 @@
+package io.rejoindb.admin.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.Strictness;
+import com.google.gson.TypeAdapter;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonWriter;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.config.Ports;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+
+/** JSON with snake_case field names, in which ids, names and addresses are plain values. */
+public final class Json {
+  private static final Gson COMPACT =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .setStrictness(Strictness.STRICT)
+          .serializeNulls()
+          .disableHtmlEscaping()
+          .registerTypeAdapter(MemberName.class, adaptText(MemberName::value, MemberName::new))
+          .registerTypeAdapter(Address.class, adaptText(Address::toString, Ports::parseAddress))
+          .registerTypeAdapter(Instant.class, adaptText(Instant::toString, Instant::parse))
+          .registerTypeAdapter(ClusterId.class, adaptUuid(ClusterId::value, ClusterId::new))
+          .registerTypeAdapter(HistoryId.class, adaptUuid(HistoryId::value, HistoryId::new))
+          .registerTypeAdapter(ProcessId.class, adaptUuid(ProcessId::value, ProcessId::new))
+          .registerTypeAdapter(
+              GenerationId.class, adaptUuid(GenerationId::value, GenerationId::new))
+          .registerTypeAdapter(Term.class, adaptNumber(Term::value, Term::new))
+          .registerTypeAdapter(LogIndex.class, adaptNumber(LogIndex::value, LogIndex::new))
+          .registerTypeAdapter(
+              GroupId.class,
+              adaptNumber(GroupId::value, value -> new GroupId(Math.toIntExact(value))))
+          .create();
+
+  private Json() {}
+
+  public static String format(Object value) {
+    return COMPACT.toJson(value);
+  }
+
+  public static String formatIndented(Object value) {
+    return COMPACT.newBuilder().setPrettyPrinting().create().toJson(value);
+  }
+
+  /**
+   * Parses {@code text} as a {@code type}.
+   *
+   * @throws IllegalArgumentException if it is not one
+   */
+  public static <T> T parse(String text, Class<T> type) {
+    try {
+      return requireNonNull(COMPACT.fromJson(text, type), "the text is empty");
+    } catch (RuntimeException e) {
+      // Gson wraps the exception of a record's constructor in a plain RuntimeException.
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      String detail = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+      throw new IllegalArgumentException("invalid JSON: " + detail, e);
+    }
+  }
+
+  private static <T> TypeAdapter<T> adaptUuid(Function<T, UUID> unwrap, Function<UUID, T> wrap) {
+    return adaptText(unwrap.andThen(UUID::toString), wrap.compose(UUID::fromString));
+  }
+
+  private static <T> TypeAdapter<T> adaptText(
+      Function<T, String> format, Function<String, T> parse) {
+    return new TypeAdapter<T>() {
+      @Override
+      public void write(JsonWriter writer, T value) throws IOException {
+        writer.value(format.apply(value));
+      }
+
+      @Override
+      public T read(JsonReader reader) throws IOException {
+        return parse.apply(reader.nextString());
+      }
+    }.nullSafe();
+  }
+
+  private static <T> TypeAdapter<T> adaptNumber(ToLongFunction<T> unwrap, LongFunction<T> wrap) {
+    return new TypeAdapter<T>() {
+      @Override
+      public void write(JsonWriter writer, T value) throws IOException {
+        writer.value(unwrap.applyAsLong(value));
+      }
+
+      @Override
+      public T read(JsonReader reader) throws IOException {
+        return wrap.apply(reader.nextLong());
+      }
+    }.nullSafe();
+  }
+}

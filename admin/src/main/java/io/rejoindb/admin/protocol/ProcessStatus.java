@@ -1,0 +1,36 @@
+package io.rejoindb.admin.protocol;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one replica or witness process says about itself.
+ *
+ * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
+ * @param cores one entry for each group whose consensus core runs in the process
+ */
+public record ProcessStatus(MemberName name, State state, String detail, List<Core> cores) {
+  /** The state of the process as a whole. */
+  public enum State {
+    STARTING,
+    WAITING_FOR_LOCK,
+    DISK_FULL,
+    REFUSED,
+    RUNNING,
+    STOPPING
+  }
+
+  /** The status of the process's core for {@code group}. */
+  public record Core(GroupId group, ReplicaStatus status) {}
+
+  public ProcessStatus {
+    cores = List.copyOf(cores);
+  }
+
+  public Optional<ReplicaStatus> findCore(GroupId group) {
+    return cores.stream().filter(core -> core.group().equals(group)).map(Core::status).findFirst();
+  }
+}

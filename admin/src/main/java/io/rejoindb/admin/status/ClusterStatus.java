@@ -1,0 +1,32 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.ClusterId;
+import java.util.List;
+
+/** The result of {@code status}; its JSON form is the output of {@code status --json}. */
+public record ClusterStatus(
+    String cluster,
+    ClusterId clusterId,
+    int groupCount,
+    int availableGroupCount,
+    int healthyGroupCount,
+    List<GroupStatus> groups) {
+  public static ClusterStatus create(
+      String cluster, ClusterId clusterId, List<GroupStatus> groups) {
+    return new ClusterStatus(
+        cluster,
+        clusterId,
+        groups.size(),
+        (int) groups.stream().filter(GroupStatus::available).count(),
+        (int) groups.stream().filter(GroupStatus::healthy).count(),
+        groups);
+  }
+
+  public boolean isAvailable() {
+    return availableGroupCount == groupCount;
+  }
+
+  public boolean isHealthy() {
+    return healthyGroupCount == groupCount;
+  }
+}

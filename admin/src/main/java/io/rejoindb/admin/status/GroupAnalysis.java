@@ -1,0 +1,172 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the answers of a group's processes into its status. */
+public final class GroupAnalysis {
+  private record Explanation(String reason, String advice) {}
+
+  private static final Set<RecoveryObstacle.Kind> WAITING_KINDS =
+      Set.of(
+          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
+
+  /** Obstacles that only point to what another member knows. */
+  private static final Set<RecoveryObstacle.Kind> UNINFORMATIVE_KINDS =
+      Set.of(RecoveryObstacle.Kind.YIELDING, RecoveryObstacle.Kind.NO_MEMBERSHIP);
+
+  private final GroupView view;
+  private final List<GroupView.Responder> responders;
+  private final List<MemberStatus> members;
+
+  private GroupAnalysis(GroupView view) {
+    this.view = view;
+    this.responders = view.getResponders();
+    this.members = view.getSeats().stream().map(new MemberAnalysis(view)::analyze).toList();
+  }
+
+  public static GroupStatus analyze(GroupView view) {
+    GroupAnalysis analysis = new GroupAnalysis(view);
+    return view.findLeader()
+        .map(analysis::analyzeAvailable)
+        .orElseGet(analysis::analyzeUnavailable);
+  }
+
+  private GroupStatus analyzeAvailable(GroupView.Responder leader) {
+    int spareCount = StopSafety.countSpareVoters(leader.core(), Set.of());
+    int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
+    boolean healthy =
+        members.stream().allMatch(member -> member.state().isProvenVoter())
+            && spareCount == fullSpareCount;
+    return new GroupStatus(
+        view.group(),
+        true,
+        leader.name(),
+        leader.report().term(),
+        countDataVoters(),
+        Math.max(0, spareCount),
+        healthy,
+        List.of(),
+        null,
+        spareCount > 0
+            ? "It serves, with " + StatusText.formatCount(spareCount, "spare voter") + "."
+            : "It serves, but has no spare voter: one more failure stops it.",
+        spareCount > 0 ? "" : "Restart none of its voters until another member has rejoined.",
+        view.layout().getSlotRange(view.group()).toString(),
+        leader.core().commitPosition().index(),
+        members);
+  }
+
+  private GroupStatus analyzeUnavailable() {
+    RecoveryObstacle obstacle = findObstacle().orElse(null);
+    Explanation explanation = explainObstacle(obstacle);
+    return new GroupStatus(
+        view.group(),
+        false,
+        null,
+        responders.stream()
+            .map(responder -> responder.report().term())
+            .reduce(Term.ZERO, Term::max),
+        countDataVoters(),
+        0,
+        false,
+        findAwaitedMembers(obstacle),
+        obstacle == null ? null : obstacle.kind(),
+        explanation.reason(),
+        explanation.advice(),
+        view.layout().getSlotRange(view.group()).toString(),
+        responders.stream()
+            .map(responder -> responder.core().commitPosition().index())
+            .reduce(LogIndex.ZERO, LogIndex::max),
+        members);
+  }
+
+  /** Returns the obstacle of the data member with the best log that has one of its own. */
+  private Optional<RecoveryObstacle> findObstacle() {
+    return responders.stream()
+        .filter(responder -> responder.report().kind() == MemberKind.DATA)
+        .map(responder -> responder.core().obstacle())
+        .filter(Objects::nonNull)
+        .min(Comparator.comparing(obstacle -> UNINFORMATIVE_KINDS.contains(obstacle.kind())));
+  }
+
+  private List<MemberName> findAwaitedMembers(@Nullable RecoveryObstacle obstacle) {
+    if (obstacle != null && obstacle.kind() != RecoveryObstacle.Kind.NO_MEMBERSHIP) {
+      return WAITING_KINDS.contains(obstacle.kind()) ? obstacle.members() : List.of();
+    }
+    return members.stream()
+        .filter(member -> !member.witness() && member.state() == MemberState.UNREACHABLE)
+        .map(MemberStatus::name)
+        .toList();
+  }
+
+  private Explanation explainObstacle(@Nullable RecoveryObstacle obstacle) {
+    if (obstacle == null) {
+      return responders.stream().allMatch(responder -> responder.report().kind() != MemberKind.DATA)
+          ? new Explanation("None of its replicas is running.", "Start its replicas, in any order.")
+          : new Explanation(
+              "No serving leader answered: it is changing, or cannot be reached from here.",
+              "Run status again in a few seconds.");
+    }
+    String names = StatusText.formatNames(obstacle.members());
+    String forceRecovery =
+        " If they are gone for good: rejoindb force-recover --config CONFIG --group "
+            + view.group()
+            + " --accept-data-loss";
+    return switch (obstacle.kind()) {
+      case NO_MEMBERSHIP ->
+          new Explanation(
+              "No running replica has this group's data.",
+              "In a new cluster, start every replica and run: rejoindb init --config CONFIG."
+                  + " Otherwise restart the replicas on their own volumes.");
+      case WAITING_FOR_MEMBERS ->
+          new Explanation(
+              "It waits for "
+                  + names
+                  + ", which may hold acknowledged writes that the others lack.",
+              "Start "
+                  + names
+                  + ", on any machine. Only if the volume is gone for good, use declare-lost.");
+      case TOO_FEW_USABLE_MEMBERS ->
+          new Explanation(
+              "Too few running replicas can store its log.",
+              "Start " + names + " on a usable volume; an empty one will do.");
+      case TOO_FEW_MATCHING_VOLUMES ->
+          new Explanation(
+              "Fewer than a majority of its volumes are intact: those of "
+                  + names
+                  + " do not match.",
+              "Restart those members on their own volumes." + forceRecovery);
+      case BEHIND_WATERMARK ->
+          new Explanation(
+              "Its volumes lack writes that were acknowledged: " + obstacle.detail() + ".",
+              "Restart its members on their latest volumes." + forceRecovery);
+      case OTHER_HISTORY ->
+          new Explanation(
+              "The volumes of " + names + " hold an unrelated history of this group.",
+              "Decide which history is the right one, and restart the members that hold the other"
+                  + " on empty volumes.");
+      case YIELDING, IN_PROGRESS ->
+          new Explanation(
+              "It is electing a leader or recovering: " + obstacle.detail() + ".",
+              "Run status again in a few seconds.");
+    };
+  }
+
+  private int countDataVoters() {
+    return (int)
+        members.stream()
+            .filter(member -> !member.witness() && member.state().isProvenVoter())
+            .count();
+  }
+}

@@ -1,0 +1,42 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one group.
+ *
+ * @param available whether a leader serves clients
+ * @param voterCount the number of proven data voters
+ * @param spareVoterCount how many more voters the leader hears from than it needs
+ * @param healthy whether the group is available and every member is a proven voter
+ * @param waitingFor the members without which an unavailable group does not recover
+ * @param obstacle the kind of obstacle of an unavailable group, if a member reported one
+ * @param reason the state in one or two sentences
+ * @param advice what the operator should do; empty if nothing
+ */
+public record GroupStatus(
+    GroupId id,
+    boolean available,
+    @Nullable MemberName leader,
+    Term term,
+    int voterCount,
+    int spareVoterCount,
+    boolean healthy,
+    List<MemberName> waitingFor,
+    RecoveryObstacle.@Nullable Kind obstacle,
+    String reason,
+    String advice,
+    String slots,
+    LogIndex commitIndex,
+    List<MemberStatus> members) {
+  public Optional<MemberStatus> findMember(MemberName name) {
+    return members.stream().filter(member -> member.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,109 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What the processes of one group answered in one round of status requests. */
+public record GroupView(GroupId group, ClusterLayout layout, List<Observation> observations) {
+  /** A process whose core for the group is running. */
+  public record Responder(Observation observation, ReplicaStatus core) {
+    public MemberName name() {
+      return observation.name();
+    }
+
+    public Report report() {
+      return core.report();
+    }
+
+    int getEpoch() {
+      History history = report().history();
+      return history == null ? -1 : history.epoch();
+    }
+  }
+
+  /** Best log first, with ties broken by name as in a recovery. */
+  private static final Comparator<Responder> BY_LOG =
+      Comparator.comparingInt(Responder::getEpoch)
+          .thenComparing(responder -> responder.report().lastPosition())
+          .reversed()
+          .thenComparing(Responder::name);
+
+  /** Returns the running cores, the one with the most up-to-date log first. */
+  public List<Responder> getResponders() {
+    List<Responder> responders = new ArrayList<>();
+    for (Observation observation : observations) {
+      observation
+          .findCore(group)
+          .ifPresent(core -> responders.add(new Responder(observation, core)));
+    }
+    responders.sort(BY_LOG);
+    return responders;
+  }
+
+  /** Returns the serving leader, unless a process of a later term or history answered as leader. */
+  public Optional<Responder> findLeader() {
+    return getResponders().stream()
+        .filter(responder -> responder.report().has(Report.Flag.LEADING))
+        .max(
+            Comparator.comparingInt(Responder::getEpoch)
+                .thenComparing(responder -> responder.report().term()))
+        .filter(responder -> responder.core().serving());
+  }
+
+  /** Returns the leader's membership, or else the one in the most up-to-date log. */
+  public Optional<Membership> findMembership() {
+    return Stream.concat(findLeader().stream(), getResponders().stream())
+        .map(responder -> responder.core().membership())
+        .filter(Objects::nonNull)
+        .map(MembershipEntry::membership)
+        .findFirst();
+  }
+
+  /** Returns the seats of the membership, or vacant seats from the layout if none is known. */
+  public List<Seat> getSeats() {
+    return findMembership()
+        .map(Membership::seats)
+        .orElseGet(() ->
+            Stream.concat(
+                    layout.getMembers(group).stream()
+                        .map(name -> Seat.createAbsent(name, MemberKind.DATA)),
+                    layout.getWitnesses(group).stream()
+                        .map(name -> Seat.createAbsent(name, MemberKind.WITNESS)))
+                .toList());
+  }
+
+  public Observation getObservation(MemberName name) {
+    return observations.stream()
+        .filter(observation -> observation.name().equals(name))
+        .findFirst()
+        .orElseGet(() -> Observation.ofUnknownAddress(name));
+  }
+
+  /** Returns whether the process that answered for the seat's name has the seat's generation. */
+  public boolean isOccupantObserved(Seat seat) {
+    return getObservation(seat.name())
+        .findCore(group)
+        .filter(core -> seat.isHeldBy(core.report().generation()))
+        .isPresent();
+  }
+
+  public GroupView withObservation(Observation replacement) {
+    Stream<Observation> others =
+        observations.stream().filter(observation -> !observation.name().equals(replacement.name()));
+    return new GroupView(group, layout, Stream.concat(others, Stream.of(replacement)).toList());
+  }
+}

@@ -1,0 +1,157 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the state of each member of one group, and explains it. */
+final class MemberAnalysis {
+  private record Verdict(MemberState state, String reason) {}
+
+  private final GroupView view;
+  private final GroupView.@Nullable Responder leader;
+
+  MemberAnalysis(GroupView view) {
+    this.view = view;
+    this.leader = view.findLeader().orElse(null);
+  }
+
+  MemberStatus analyze(Seat seat) {
+    Observation observation = view.getObservation(seat.name());
+    ReplicaStatus core = observation.findCore(view.group()).orElse(null);
+    Long lag = core == null || seat.isWitness() ? null : computeLag(core);
+    Verdict verdict = decideState(seat, observation, core, lag);
+    return new MemberStatus(
+        seat.name(),
+        observation.address(),
+        verdict.state(),
+        seat.generation() == null ? null : seat.generation().number(),
+        verdict.reason(),
+        seat.isWitness(),
+        lag);
+  }
+
+  private Verdict decideState(
+      Seat seat, Observation observation, @Nullable ReplicaStatus core, @Nullable Long lag) {
+    ProcessStatus process = observation.status();
+    if (process == null) {
+      return new Verdict(MemberState.UNREACHABLE, explainUnreachable(seat, observation));
+    }
+    if (process.state() == ProcessStatus.State.REFUSED) {
+      return new Verdict(
+          MemberState.REFUSED,
+          "Its volume is refused and was not modified: "
+              + process.detail()
+              + ". Restart it on its own volume or on an empty one, and keep the refused volume.");
+    }
+    if (core == null) {
+      return new Verdict(MemberState.UNPROVEN, explainMissingCore(process));
+    }
+    Report report = core.report();
+    if (!seat.isHeldBy(report.generation())) {
+      return new Verdict(MemberState.UNPROVEN, explainUnadmitted(seat, report));
+    }
+    if (!seat.isVoter()) {
+      return new Verdict(MemberState.LEARNER, explainLearner(seat, lag));
+    }
+    if (!report.has(Report.Flag.PROVEN)) {
+      return new Verdict(
+          MemberState.UNPROVEN,
+          "It is named as a voter, but has not yet stored and confirmed that membership.");
+    }
+    boolean leads = leader != null && leader.name().equals(seat.name());
+    return new Verdict(
+        leads ? MemberState.LEADER : MemberState.FOLLOWER,
+        leads ? "Proven; serves clients." : explainFollower(seat, report));
+  }
+
+  private String explainUnreachable(Seat seat, Observation observation) {
+    if (findFollower(seat).filter(FollowerStatus::responsive).isPresent()) {
+      return "No status (%s), but the leader hears from it. Check the address file and its HTTP port."
+          .formatted(observation.failure());
+    }
+    return "No status (%s). Start it, anywhere, on its own volume if that still exists."
+        .formatted(observation.failure());
+  }
+
+  private static String explainMissingCore(ProcessStatus process) {
+    return switch (process.state()) {
+      case WAITING_FOR_LOCK ->
+          "It waits for its volume's lock: "
+              + process.detail()
+              + ". End the process that holds the lock; this one then continues.";
+      case DISK_FULL ->
+          "Its disk is full: " + process.detail() + ". Free some space; it then continues.";
+      case STOPPING -> "It is shutting down.";
+      case STARTING, RUNNING, REFUSED -> "It is opening its volume.";
+    };
+  }
+
+  private String explainUnadmitted(Seat seat, Report report) {
+    if (report.admittedAt() != null && !seat.isListedIn(report.generations())) {
+      return "The group has since admitted another process of this name. This one counts for"
+          + " nothing and exits when it learns that; check that the address file is up to date.";
+    }
+    String volume;
+    if (report.history() == null) {
+      volume = "an empty volume";
+    } else if (seat.isMatchedBy(report.generations())) {
+      volume = "a matching volume";
+    } else {
+      volume = "a stale volume, which lacks the generation that the group knows";
+    }
+    return leader == null
+        ? "It started on " + volume + ", and is admitted once the group has a leader."
+        : "It started on "
+            + volume
+            + ", and waits for the leader to admit it. If this lasts, check its link to the"
+            + " leader, and whether another process runs under its name.";
+  }
+
+  private String explainLearner(Seat seat, @Nullable Long lag) {
+    if (leader == null) {
+      return "Admitted as a learner; it is promoted once the group has a leader.";
+    }
+    if (findFollower(seat).filter(FollowerStatus::needsSnapshot).isPresent()) {
+      return "It is copying a snapshot, and then becomes a voter. No action is needed.";
+    }
+    return "It is catching up%s, and then becomes a voter. No action is needed."
+        .formatted(lag == null ? "" : " (" + lag + " entries behind)");
+  }
+
+  private String explainFollower(Seat seat, Report report) {
+    if (report.has(Report.Flag.STALLED)) {
+      return "Proven, but a write to its volume does not complete. Check its disk and free space.";
+    }
+    if (report.has(Report.Flag.LEAVING)) {
+      return "Proven, and shutting down.";
+    }
+    if (leader != null && findFollower(seat).filter(FollowerStatus::responsive).isEmpty()) {
+      return "Proven, but the leader does not hear from it. Check the link between them.";
+    }
+    return "Proven.";
+  }
+
+  private Optional<FollowerStatus> findFollower(Seat seat) {
+    if (leader == null) {
+      return Optional.empty();
+    }
+    return leader.core().followers().stream()
+        .filter(follower -> follower.peer().name().equals(seat.name()))
+        .filter(follower -> follower.role() != Role.ABSENT)
+        .findFirst();
+  }
+
+  private @Nullable Long computeLag(ReplicaStatus core) {
+    if (leader == null) {
+      return null;
+    }
+    long commitIndex = leader.core().commitPosition().index().value();
+    return Math.max(0, commitIndex - core.report().lastPosition().index().value());
+  }
+}

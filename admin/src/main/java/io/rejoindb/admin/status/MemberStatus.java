@@ -1,0 +1,21 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a group, data replica or witness.
+ *
+ * @param generation the number of the generation that the group admitted last, if known
+ * @param reason why the member is in {@code state}, and what to do about it
+ * @param lagEntryCount how many committed entries a data member's log lacks, if a leader exists
+ */
+public record MemberStatus(
+    MemberName name,
+    @Nullable Address address,
+    MemberState state,
+    @Nullable Long generation,
+    String reason,
+    boolean witness,
+    @Nullable Long lagEntryCount) {}

@@ -1,0 +1,32 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The result of asking one name for its status: either {@code status} or {@code failure}. */
+public record Observation(
+    MemberName name,
+    @Nullable Address address,
+    @Nullable ProcessStatus status,
+    @Nullable String failure) {
+  public static Observation ofStatus(Address address, ProcessStatus status) {
+    return new Observation(status.name(), address, status, null);
+  }
+
+  public static Observation ofFailure(MemberName name, Address address, String failure) {
+    return new Observation(name, address, null, failure);
+  }
+
+  public static Observation ofUnknownAddress(MemberName name) {
+    return new Observation(name, null, null, "the address file does not list it");
+  }
+
+  public Optional<ReplicaStatus> findCore(GroupId group) {
+    return status == null ? Optional.empty() : status.findCore(group);
+  }
+}

@@ -1,0 +1,154 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Formats a status for a terminal: what is wrong, worst first, in a bounded number of lines. */
+public final class StatusText {
+  private static final int MAX_DETAILED_GROUPS = 8;
+  private static final int MAX_LISTED_NAMES = 12;
+
+  private StatusText() {}
+
+  /**
+   * Formats {@code status}.
+   *
+   * @param configArgument the value of {@code --config} in the suggested commands
+   * @param showAll whether to show every group, and not only the worst few
+   */
+  public static String formatCluster(ClusterStatus status, String configArgument, boolean showAll) {
+    List<GroupStatus> problems =
+        status.groups().stream()
+            .filter(group -> !group.healthy())
+            .sorted(
+                Comparator.comparing(GroupStatus::available)
+                    .thenComparing(GroupStatus::spareVoterCount))
+            .toList();
+    boolean showsEveryGroup =
+        showAll || (problems.isEmpty() && status.groupCount() <= MAX_DETAILED_GROUPS / 2);
+    List<GroupStatus> detailed =
+        showsEveryGroup ? status.groups() : problems.stream().limit(MAX_DETAILED_GROUPS).toList();
+
+    StringBuilder text = new StringBuilder(formatSummary(status));
+    detailed.forEach(group -> text.append('\n').append(formatGroup(group)));
+    if (!showsEveryGroup && problems.size() > detailed.size()) {
+      text.append('\n').append(formatOverview(problems, detailed.size()));
+    }
+    text.append(formatWaitingAdvice(problems));
+    return text.toString().replace("--config CONFIG", "--config " + configArgument);
+  }
+
+  /** Describes a group on one line. */
+  public static String formatProblem(GroupStatus group) {
+    return "Group %s: %s%s"
+        .formatted(
+            group.id(),
+            group.reason(),
+            group.members().stream()
+                .filter(member -> !member.state().isProvenVoter())
+                .map(member -> " " + member.name() + " is " + member.state() + ".")
+                .collect(Collectors.joining()));
+  }
+
+  /** Joins {@code names}, and abbreviates a long list. */
+  public static String formatNames(Collection<?> names) {
+    String listed =
+        names.stream()
+            .limit(MAX_LISTED_NAMES)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "));
+    int omittedCount = names.size() - MAX_LISTED_NAMES;
+    return omittedCount > 0 ? listed + " and " + omittedCount + " more" : listed;
+  }
+
+  public static String formatCount(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+
+  private static String formatSummary(ClusterStatus status) {
+    return "Cluster %s: %d of %s available, %d fully healthy.\n"
+        .formatted(
+            status.cluster(),
+            status.availableGroupCount(),
+            formatCount(status.groupCount(), "group"),
+            status.healthyGroupCount());
+  }
+
+  private static String formatGroup(GroupStatus group) {
+    String label = group.healthy() ? "healthy" : group.available() ? "DEGRADED" : "UNAVAILABLE";
+    StringBuilder text =
+        new StringBuilder(
+            "Group %s (slots %s, term %s): %s. %s\n"
+                .formatted(group.id(), group.slots(), group.term(), label, group.reason()));
+    if (!group.advice().isEmpty()) {
+      text.append("  To do: ").append(group.advice()).append('\n');
+    }
+    for (MemberStatus member : group.members()) {
+      text.append(
+          "  %-20s %-11s %-21s gen %-3s %s\n"
+              .formatted(
+                  member.name(),
+                  member.state(),
+                  Objects.toString(member.address(), "-"),
+                  Objects.toString(member.generation(), "-"),
+                  member.reason()));
+    }
+    return text.toString();
+  }
+
+  private static String formatOverview(List<GroupStatus> problems, int shownCount) {
+    StringBuilder text =
+        new StringBuilder(
+            formatCount(problems.size() - shownCount, "more group")
+                + " with problems; use --group ID or --all for details. In total:\n");
+    Map<String, Set<Object>> namesByLabel = new LinkedHashMap<>();
+    for (GroupStatus group : problems) {
+      String label =
+          !group.available()
+              ? "unavailable groups"
+              : group.spareVoterCount() == 0 ? "groups with no spare voter" : "degraded groups";
+      namesByLabel.computeIfAbsent(label, _ -> new LinkedHashSet<>()).add(group.id());
+    }
+    problems.stream()
+        .flatMap(group -> group.members().stream())
+        .filter(member -> !member.state().isProvenVoter())
+        .forEach(member ->
+            namesByLabel
+                .computeIfAbsent(member.state() + " members", _ -> new LinkedHashSet<>())
+                .add(member.name()));
+    namesByLabel.forEach((label, names) ->
+        text.append("  %s (%d): %s\n".formatted(label, names.size(), formatNames(names))));
+    return text.toString();
+  }
+
+  /** The command is complete, however long, so that one invocation clears every waiting group. */
+  private static String formatWaitingAdvice(List<GroupStatus> problems) {
+    List<GroupStatus> waiting =
+        problems.stream()
+            .filter(group -> group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS)
+            .toList();
+    if (waiting.isEmpty()) {
+      return "";
+    }
+    String names =
+        waiting.stream()
+            .flatMap(group -> group.waitingFor().stream())
+            .map(MemberName::value)
+            .collect(Collectors.joining(" "));
+    return "\nWaiting for members: "
+        + formatCount(waiting.size(), "group")
+        + ". Start those members. Only if their volumes are gone for good:\n"
+        + "  rejoindb declare-lost --config CONFIG "
+        + names
+        + "\n";
+  }
+}
