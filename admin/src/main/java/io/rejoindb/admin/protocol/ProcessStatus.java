@@ -17,6 +17,7 @@ public record ProcessStatus(MemberName name, State state, String detail, List<Co
   public enum State {
     STARTING,
     WAITING_FOR_LOCK,
+    WAITING_FOR_PORT,
     DISK_FULL,
     REFUSED,
     RUNNING,

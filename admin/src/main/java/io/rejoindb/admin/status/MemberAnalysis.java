@@ -85,6 +85,8 @@ final class MemberAnalysis {
           "It waits for its volume's lock: "
               + process.detail()
               + ". End the process that holds the lock; this one then continues.";
+      case WAITING_FOR_PORT ->
+          "It waits for a port: " + process.detail() + ". End the process that uses it.";
       case DISK_FULL ->
           "Its disk is full: " + process.detail() + ". Free some space; it then continues.";
       case STOPPING -> "It is shutting down.";

@@ -31,7 +31,7 @@ public final class StatusText {
             .filter(group -> !group.healthy())
             .sorted(
                 Comparator.comparing(GroupStatus::available)
-                    .thenComparing(GroupStatus::spareVoterCount))
+                    .thenComparingInt(GroupStatus::spareVoterCount))
             .toList();
     boolean showsEveryGroup =
         showAll || (problems.isEmpty() && status.groupCount() <= MAX_DETAILED_GROUPS / 2);

@@ -1,0 +1,53 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.GroupId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to a running cluster. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ClusterOptions {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster.toml.")
+  Path configFile;
+
+  @Option(
+      names = "--addresses",
+      paramLabel = "FILE",
+      description = "An address file to use instead of the configured one.")
+  @Nullable Path addressFile;
+
+  @Option(
+      names = "--request-timeout",
+      paramLabel = "DURATION",
+      description = "After how long a silent process counts as unreachable (default: 1s).")
+  Duration requestTimeout = AdminClient.DEFAULT_STATUS_TIMEOUT;
+
+  AdminClient openClient() {
+    if (requestTimeout.isZero() || requestTimeout.toHours() > 0) {
+      throw new ConfigException("--request-timeout must be above 0ms and below 1h");
+    }
+    return AdminClient.open(ClusterConfig.load(configFile), addressFile, requestTimeout);
+  }
+
+  /** Returns {@code groups} without duplicates, after checking that they exist. */
+  static List<GroupId> checkGroups(AdminClient client, List<GroupId> groups) {
+    int groupCount = client.getConfig().getLayout().groupCount();
+    for (GroupId group : groups) {
+      if (group.value() >= groupCount) {
+        throw new ConfigException(
+            "--group must be from 0 to " + (groupCount - 1) + ", but is " + group);
+      }
+    }
+    return groups.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,106 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Ports;
+import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb config create}. */
+@Command(
+    name = "create",
+    description =
+        "Write cluster.toml, the address file, the secrets and the bootstrap file. Never overwrites.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ConfigCreateCommand implements Callable<Integer> {
+  record Result(String config, ClusterId clusterId, List<MemberName> processes) {}
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Where to write.")
+  Path directory;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "The cluster's name, such as orders.")
+  String name;
+
+  @Option(
+      names = "--groups",
+      required = true,
+      paramLabel = "N",
+      description = "The number of replica groups.")
+  int groupCount;
+
+  @Option(
+      names = "--group-size",
+      paramLabel = "3|5|7",
+      description = "Data members per group (default: ${DEFAULT-VALUE}).")
+  int groupSize = ClusterLayout.DEFAULT_GROUP_SIZE;
+
+  @Option(
+      names = "--witnesses",
+      paramLabel = "0|1|2",
+      description = "Witnesses per group (default: ${DEFAULT-VALUE}).")
+  int witnessesPerGroup = ClusterLayout.DEFAULT_WITNESSES_PER_GROUP;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The first loopback port; each process takes three (default: ${DEFAULT-VALUE}).")
+  int basePort = Ports.DEFAULT_BASE_PORT;
+
+  @Mixin ReportOptions report;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterLayout layout = createLayout();
+    ClusterConfig config = ConfigCreator.createCluster(directory, layout, basePort);
+    Path file = directory.resolve(ClusterConfig.FILE_NAME);
+    String witnessCommand =
+        witnessesPerGroup == 0
+            ? ""
+            : "  rejoindb witness --config %s --name %s --volume DIRECTORY\n"
+                .formatted(file, layout.getAllWitnesses().getFirst());
+    report.printReport(
+        new Result(file.toString(), config.getClusterId(), layout.getAllProcesses()),
+        """
+        Created %s. Start each of the %d processes in %s, for example:
+          rejoindb replica --config %s --name %s --volume DIRECTORY
+        %sThen, once:
+          rejoindb init --config %s
+        """
+            .formatted(
+                file,
+                layout.getAllProcesses().size(),
+                directory.resolve(config.get(Settings.ADDRESS_FILE)),
+                file,
+                layout.getAllProcesses().getFirst(),
+                witnessCommand,
+                file));
+    return 0;
+  }
+
+  private ClusterLayout createLayout() {
+    try {
+      return new ClusterLayout(name, groupCount, groupSize, witnessesPerGroup);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}

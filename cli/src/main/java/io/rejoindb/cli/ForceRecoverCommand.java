@@ -1,0 +1,78 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.GroupId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb force-recover}. */
+@Command(
+    name = "force-recover",
+    description = {
+      "Restart a group from its best surviving log. ACKNOWLEDGED WRITES MAY BE LOST.",
+      "For a group with fewer than a majority of intact volumes. Start a majority of its members first, on empty volumes if need be. Can be run again after an interruption."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ForceRecoverCommand implements Callable<Integer> {
+  record Outcome(GroupId group, String detail) {}
+
+  record Result(List<Outcome> groups) {}
+
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description =
+          "The group. Repeatable. Default: each group for which status suggests force-recover.")
+  List<GroupId> groups = new ArrayList<>();
+
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description = "Confirm that writes may be lost.")
+  boolean acceptDataLoss;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "1m",
+      paramLabel = "DURATION",
+      description = "How long to wait for each group (default: ${DEFAULT-VALUE}).")
+  Duration timeout;
+
+  @Override
+  public Integer call() {
+    if (!acceptDataLoss) {
+      throw new ConfigException("force-recover requires --accept-data-loss");
+    }
+    AdminClient client = cluster.openClient();
+    ForcedRecovery recovery = new ForcedRecovery(client);
+    List<GroupId> selectedGroups =
+        groups.isEmpty()
+            ? recovery.findEligibleGroups()
+            : ClusterOptions.checkGroups(client, groups);
+    if (selectedGroups.isEmpty()) {
+      throw new AdminException(
+          "no group reports that it needs a forced recovery; see status, or name one with --group");
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    for (GroupId group : selectedGroups) {
+      report.printProgress("Recovering group " + group);
+      outcomes.add(new Outcome(group, recovery.recoverGroup(group, report.createPoller(timeout))));
+    }
+    report.printReport(
+        new Result(outcomes),
+        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")));
+    return 0;
+  }
+}

@@ -1,0 +1,19 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.server.ServerMain;
+import io.rejoindb.server.ServerOptions;
+import java.util.Optional;
+
+/** The JVM entry point. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // A replica's start does not load picocli.
+    Optional<ServerOptions> serverOptions = ServerOptions.parse(arguments);
+    System.exit(
+        serverOptions.isPresent()
+            ? ServerMain.run(serverOptions.get())
+            : RootCommand.createCommandLine().execute(arguments));
+  }
+}

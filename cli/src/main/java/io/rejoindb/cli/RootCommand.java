@@ -1,0 +1,113 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Ports;
+import io.rejoindb.config.Quantities;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Lists the subcommands, and gives them their value syntax and error handling. */
+@Command(
+    name = "rejoindb",
+    description =
+        "A replicated database that stays correct when replicas restart on wrong, stale, cloned or empty volumes.",
+    footer = "%nRun 'rejoindb COMMAND --help' for a command's options.",
+    versionProvider = RootCommand.VersionProvider.class,
+    subcommands = {
+      ConfigCommand.class,
+      ServerCommand.ReplicaCommand.class,
+      ServerCommand.WitnessCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      DeclareLostCommand.class,
+      ForceRecoverCommand.class,
+    })
+public final class RootCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  private RootCommand() {}
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new RootCommand())
+        .registerConverter(Duration.class, createConverter(Quantities::parseDuration))
+        .registerConverter(Address.class, createConverter(Ports::parseAddress))
+        .registerConverter(
+            GroupId.class, createConverter(text -> new GroupId(Integer.parseInt(text))))
+        .registerConverter(
+            MemberName.class,
+            createConverter(text -> new MemberName(text.strip().toLowerCase(Locale.ROOT))))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(30)
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+  }
+
+  private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (NumberFormatException e) {
+        throw new TypeConversionException("expected an integer, but got \"" + text + "\"");
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int reportUsageError(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    PrintWriter error = command.getErr();
+    error.println("rejoindb: " + exception.getMessage());
+    UnmatchedArgumentException.printSuggestions(exception, error);
+    error.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+    return ExitCode.USAGE;
+  }
+
+  /** Prints an expected failure on one line. Any other is a bug, and keeps its stack trace. */
+  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
+    String message =
+        switch (exception) {
+          case ConfigException _, AdminException _ -> exception.getMessage();
+          case IOException _ -> exception.toString();
+          case UncheckedIOException unchecked -> String.valueOf(unchecked.getCause());
+          default -> throw exception;
+        };
+    command.getErr().println("rejoindb: " + message);
+    return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = RootCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"RejoinDB " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

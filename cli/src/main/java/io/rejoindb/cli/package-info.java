@@ -1,0 +1,2 @@
+/** The {@code rejoindb} command: one class per subcommand, which parses and prints. */
+package io.rejoindb.cli;

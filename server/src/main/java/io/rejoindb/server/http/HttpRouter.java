@@ -1,0 +1,125 @@
+package io.rejoindb.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Endpoints;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.server.node.CoreUnavailableException;
+import io.rejoindb.server.node.LoggedEvent;
+import io.rejoindb.server.node.NodeHandle;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Authenticates and answers requests. Its methods block, and run on worker threads. */
+final class HttpRouter {
+  private static final String AUDIT_EVENT_KIND = "ADMINISTRATOR_ACTION";
+
+  private final NodeHandle node;
+  private final NodeInspector inspector;
+  private final Probes probes;
+  private final PasswordHashes passwordHashes;
+  private final Consumer<LoggedEvent> auditLog;
+
+  HttpRouter(NodeHandle node, PasswordHashes passwordHashes, Consumer<LoggedEvent> auditLog) {
+    this.node = node;
+    this.inspector = new NodeInspector(node);
+    this.probes = new Probes(node, inspector);
+    this.passwordHashes = passwordHashes;
+    this.auditLog = auditLog;
+  }
+
+  HttpResult route(HttpCall call) {
+    try {
+      return checkTarget(call).orElseGet(() -> dispatch(call));
+    } catch (IllegalArgumentException e) {
+      return HttpResult.ofText(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
+    } catch (CoreUnavailableException e) {
+      return HttpResult.ofText(
+          HttpResponseStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      return HttpResult.ofText(HttpResponseStatus.INTERNAL_SERVER_ERROR, e.toString());
+    }
+  }
+
+  private Optional<HttpResult> checkTarget(HttpCall call) {
+    String clusterId = call.headers().get(Endpoints.CLUSTER_HEADER);
+    String name = call.headers().get(Endpoints.MEMBER_HEADER);
+    String actualTarget = null;
+    if (clusterId != null && !clusterId.equals(node.getConfig().getClusterId().toString())) {
+      actualTarget = "a process of another cluster";
+    } else if (name != null && !name.equals(node.getName().value())) {
+      actualTarget = node.getName().value();
+    }
+    return Optional.ofNullable(actualTarget)
+        .map(target ->
+            HttpResult.ofText(
+                HttpResponseStatus.MISDIRECTED_REQUEST, target + " listens at this address"));
+  }
+
+  private HttpResult dispatch(HttpCall call) {
+    String path = call.uri().path();
+    boolean isAction = path.startsWith(Endpoints.ACTION_PREFIX);
+    HttpMethod expectedMethod = isAction ? HttpMethod.POST : HttpMethod.GET;
+    if (!call.method().equals(expectedMethod)) {
+      return HttpResult.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "expected " + expectedMethod);
+    }
+    if (isAction) {
+      String actionName = path.substring(Endpoints.ACTION_PREFIX.length());
+      return runAuthorized(call, AccessRole.ADMINISTRATOR, () -> runAction(actionName, call));
+    }
+    return switch (path) {
+      case Endpoints.STATUS ->
+          runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getStatus()));
+      case Endpoints.EVENTS ->
+          runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getEvents()));
+      case Endpoints.METRICS -> Metrics.format(inspector.getStatus());
+      case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
+      case Endpoints.READY_PROBE -> probes.checkReady();
+      case Endpoints.SAFE_TO_STOP_PROBE -> probes.checkSafeToStop();
+      case Endpoints.SPARE_PROBE ->
+          probes.checkSpare(
+              call.getGroup(), new MemberName(call.getParameter(Endpoints.MEMBER_PARAMETER)));
+      default -> HttpResult.ofText(HttpResponseStatus.NOT_FOUND, "no such path");
+    };
+  }
+
+  private HttpResult runAuthorized(
+      HttpCall call, AccessRole requiredRole, Supplier<HttpResult> handler) {
+    Optional<AccessRole> role = call.findPassword().flatMap(passwordHashes::authenticate);
+    if (role.isEmpty()) {
+      return HttpResult.ofText(HttpResponseStatus.UNAUTHORIZED, "the password is missing or wrong");
+    }
+    return role.get().includes(requiredRole)
+        ? handler.get()
+        : HttpResult.ofText(
+            HttpResponseStatus.FORBIDDEN,
+            "the " + requiredRole.getUserName() + " password is required");
+  }
+
+  private HttpResult runAction(String actionName, HttpCall call) {
+    Class<? extends AdminAction> actionType = AdminAction.TYPES_BY_NAME.get(actionName);
+    if (actionType == null) {
+      return HttpResult.ofText(HttpResponseStatus.NOT_FOUND, "no such action");
+    }
+    GroupId group = call.getGroup();
+    AdminAction action = Json.parse(call.body(), actionType);
+    String outcome = "outcome unknown";
+    try {
+      RequestResult result = inspector.callCore(group, action::applyTo);
+      outcome = (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
+      return HttpResult.ofJson(result);
+    } finally {
+      String detail = action + " from " + call.remoteAddress() + ": " + outcome;
+      auditLog.accept(
+          new LoggedEvent(Instant.now(), AUDIT_EVENT_KIND, group, node.getName(), detail));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.rejoindb.server.http;
+
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.server.node.CoreUnavailableException;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.node.NodeState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** Blocking access to a node's cores, in the terms of the administration protocol. */
+final class NodeInspector {
+  private static final long CORE_TIMEOUT_SECONDS = 5;
+
+  private final NodeHandle node;
+
+  NodeInspector(NodeHandle node) {
+    this.node = node;
+  }
+
+  ProcessStatus getStatus() {
+    // All calls are queued before the first wait, so that a witness answers in one pass.
+    Map<GroupId, CompletableFuture<ReplicaStatus>> calls = new LinkedHashMap<>();
+    node.getGroups().forEach(group -> calls.put(group, node.callCore(group, Replica::getStatus)));
+    List<ProcessStatus.Core> cores = new ArrayList<>();
+    calls.forEach((group, call) ->
+        waitForCore(call).ifPresent(status -> cores.add(new ProcessStatus.Core(group, status))));
+    NodeState state = node.getState();
+    return new ProcessStatus(node.getName(), convertPhase(state.phase()), state.reason(), cores);
+  }
+
+  RecentEvents getEvents() {
+    return new RecentEvents(
+        node.getRecentEvents().stream()
+            .map(event ->
+                new RecentEvents.Event(
+                    event.time(), event.group(), event.kind(), event.member(), event.detail()))
+            .toList());
+  }
+
+  <T> T callCore(GroupId group, Function<Replica, T> action) {
+    if (!node.getGroups().contains(group)) {
+      throw new IllegalArgumentException(node.getName() + " is not a member of group " + group);
+    }
+    return waitForCore(node.callCore(group, action))
+        .orElseThrow(() ->
+            new CoreUnavailableException("the process is in phase " + node.getState().phase()));
+  }
+
+  /** Returns the result of {@code call}, or nothing if the process runs no core for its group. */
+  private static <T> Optional<T> waitForCore(CompletableFuture<T> call) {
+    try {
+      return Optional.of(call.get(CORE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof CoreUnavailableException) {
+        return Optional.empty();
+      }
+      throw new IllegalStateException("the call to the core failed: " + e.getCause(), e);
+    } catch (TimeoutException e) {
+      throw new IllegalStateException(
+          "the core did not answer in " + CORE_TIMEOUT_SECONDS + " s", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for the core", e);
+    }
+  }
+
+  private static ProcessStatus.State convertPhase(NodeState.Phase phase) {
+    return switch (phase) {
+      case STARTING -> ProcessStatus.State.STARTING;
+      case WAITING_FOR_LOCK -> ProcessStatus.State.WAITING_FOR_LOCK;
+      case WAITING_FOR_PORT -> ProcessStatus.State.WAITING_FOR_PORT;
+      case DISK_FULL -> ProcessStatus.State.DISK_FULL;
+      case RUNNING -> ProcessStatus.State.RUNNING;
+      case REFUSED -> ProcessStatus.State.REFUSED;
+      case STOPPING -> ProcessStatus.State.STOPPING;
+    };
+  }
+}
