@@ -178,6 +178,21 @@ public sealed interface Reply {
     }
   }
 
+  /** Alternating first and second elements. An array of pairs in RESP3, a flat one in RESP2. */
+  record Pairs(List<Reply> elements) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      if (version != RespVersion.RESP3) {
+        encodeAggregate(out, version, '*', elements.size(), elements);
+        return;
+      }
+      RespEncoder.writeHeader(out, '*', elements.size() / 2);
+      for (int index = 0; index < elements.size(); index += 2) {
+        encodeAggregate(out, version, '*', 2, elements.subList(index, index + 2));
+      }
+    }
+  }
+
   /** Alternating keys and values. A flat array in RESP2. */
   record Map(List<Reply> keysAndValues) implements Reply {
     public Map {

@@ -1,0 +1,123 @@
+package io.rejoindb.records;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the requests of one connection concurrently, yet in order: all writes, and all requests
+ * on one slot, take effect in the order of submission. A request without a key is ordered with all
+ * others. Confined to the connection's thread; the caller bounds the requests in flight.
+ *
+ * <p>Writes go to the write executor, and reads take the read path. A read that shares a slot with
+ * a write in flight, before or after it, goes to the executor as well, so neither waits for the
+ * other's round trip.
+ *
+ * <p>The pipeline stays with one serving session until it is empty. Once a write is {@link
+ * Request.Outcome#NOT_LEADER}, so are all that were submitted before the pipeline emptied.
+ */
+public final class RecordPipeline {
+  private final RecordService service;
+  private final Executor connectionExecutor;
+  private final Listener listener;
+  private final ReadLane readLane;
+  private final WriteLane writeLane;
+
+  /** Requests that are not in a lane yet. */
+  private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
+
+  private @Nullable ActiveSession session;
+  private boolean isResumeScheduled;
+
+  /** The connection. It is called on its own thread, and never from within a call of its own. */
+  public interface Listener {
+    /** Some requests may have become done, in any order. */
+    void onProgress();
+
+    /**
+     * Returns false to pause reads while the client is not taking its replies. Call {@link #flush}
+     * when that has changed.
+     */
+    boolean canAcceptReplies();
+  }
+
+  RecordPipeline(RecordService service, Executor connectionExecutor, Listener listener) {
+    this.service = service;
+    this.connectionExecutor = connectionExecutor;
+    this.listener = listener;
+    readLane = new ReadLane(service, connectionExecutor, listener, this::resume);
+    writeLane = new WriteLane(connectionExecutor, this::resume);
+  }
+
+  /** Adds a request, which starts at the next {@link #flush}. */
+  public void submit(Request request) {
+    if (isEmpty()) {
+      session = service.getActiveSession();
+    }
+    request.reset();
+    waitingRequests.add(request);
+  }
+
+  /** Starts the submitted requests, and resumes paused reads. */
+  public void flush() {
+    if (session != null) {
+      dispatchRequests(session);
+    }
+    boolean needsResume =
+        session == null
+            ? !waitingRequests.isEmpty()
+            : readLane.isReady() && listener.canAcceptReplies();
+    if (needsResume && !isResumeScheduled) {
+      isResumeScheduled = true;
+      connectionExecutor.execute(() -> {
+        isResumeScheduled = false;
+        resume();
+      });
+    }
+  }
+
+  /** Returns whether every submitted request is done. */
+  public boolean isEmpty() {
+    return waitingRequests.isEmpty() && readLane.isEmpty() && writeLane.isEmpty();
+  }
+
+  private void resume() {
+    if (session == null) {
+      waitingRequests.forEach(request -> request.complete(Request.Outcome.NOT_LEADER));
+      waitingRequests.clear();
+    } else {
+      readLane.executeReadyBatches(session);
+      dispatchRequests(session);
+    }
+    listener.onProgress();
+  }
+
+  private void dispatchRequests(ActiveSession current) {
+    while (!waitingRequests.isEmpty() && tryDispatch(waitingRequests.element())) {
+      waitingRequests.remove();
+    }
+    writeLane.flush(current);
+    readLane.flush(current);
+  }
+
+  /** Adds {@code request} to a lane, or returns false if it must wait for earlier requests. */
+  private boolean tryDispatch(Request request) {
+    int slot = request.getSlot();
+    if (!request.isWrite()) {
+      if (writeLane.isEmpty() || !writeLane.touchesSlot(slot)) {
+        readLane.addRequest(request);
+        return true;
+      }
+      // A scan of all keys would hold up every write. And without a write to follow, reads would
+      // keep each other in the executor for as long as the connection is busy.
+      if (slot == Request.NO_SLOT || !writeLane.hasPendingWrite()) {
+        return false;
+      }
+    }
+    if (!readLane.isEmpty() && !readLane.tryMoveRequests(slot, writeLane.getOpenRequests())) {
+      return false;
+    }
+    writeLane.addRequest(request);
+    return true;
+  }
+}

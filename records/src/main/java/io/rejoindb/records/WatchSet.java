@@ -1,0 +1,60 @@
+package io.rejoindb.records;
+
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.CreationLog;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that one connection watches, and their state at {@code WATCH}. The service holds no
+ * reference to it, so dropping it is all that {@code UNWATCH} takes.
+ */
+public final class WatchSet {
+  private static final int MAX_SIZE_BYTES = 4 << 20;
+  private static final int KEY_OVERHEAD_BYTES = 128;
+
+  private final Map<ByteBuffer, WatchedKey> keys = new HashMap<>();
+  private long sizeBytes;
+
+  /** Identifies the serving session of the first {@code WATCH}. */
+  private @Nullable CreationLog creationLog;
+
+  private boolean isOverflowed;
+
+  private record WatchedKey(byte[] key, long version, int creationCount) {}
+
+  synchronized void addKey(KeyspaceWriter keyspace, byte[] key) {
+    if (creationLog == null) {
+      creationLog = keyspace.getCreationLog();
+    }
+    if (sizeBytes > MAX_SIZE_BYTES) {
+      isOverflowed = true;
+      throw new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes");
+    }
+    WatchedKey watched =
+        new WatchedKey(
+            key, keyspace.getVersion(key), keyspace.getCreationLog().getCreationCount(key));
+    if (keys.putIfAbsent(ByteBuffer.wrap(key), watched) == null) {
+      sizeBytes += KEY_OVERHEAD_BYTES + key.length;
+    }
+  }
+
+  /** Returns true also if the session has changed, or if a {@code WATCH} was not carried out. */
+  synchronized boolean hasChanged(KeyspaceWriter keyspace) {
+    CreationLog currentLog = keyspace.getCreationLog();
+    if (isOverflowed || !currentLog.equals(creationLog)) {
+      return true;
+    }
+    for (WatchedKey watched : keys.values()) {
+      if (keyspace.getVersion(watched.key) != watched.version
+          || (watched.version == 0
+              && currentLog.getCreationCount(watched.key) != watched.creationCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,206 @@
+package io.rejoindb.records;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.StoreLease;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that turns write requests into log entries during one serving session.
+ *
+ * <p>It runs each request against the store and the effects of all earlier ones, committed or not.
+ * That is safe because a reply is released only when its entry commits, and because no entry of a
+ * session is applied unless all earlier ones are.
+ */
+final class WriteExecutor {
+  private static final long TARGET_ENTRY_BYTES = 512 << 10;
+
+  /** While this many entries await their commit, requests accumulate into a larger one. */
+  private static final int MAX_UNCOMMITTED_COUNT = 8;
+
+  private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+
+  /** Expired keys are deleted this long after the first one is due, to share a log entry. */
+  private static final long EXPIRY_DELAY_MILLIS = 50;
+
+  private final ServingSession session;
+  private final ServingPort port;
+  private final RocksStateStore store;
+  private final RecordOptions options;
+  private final Consumer<Throwable> failureHandler;
+  private final WriteQueue queue;
+  private final Thread thread;
+  private final AtomicInteger uncommittedCount = new AtomicInteger();
+  private volatile boolean isStopped;
+  private volatile boolean isWaitingForCapacity = true;
+
+  // Only the executor's thread uses the fields below.
+  private final RowOverlay overlay;
+  private final ArrayDeque<Proposal> unappliedProposals = new ArrayDeque<>();
+  private @Nullable Proposal openProposal;
+  private @Nullable WriteJob currentJob;
+  private int nextRequestIndex;
+  private long lastEntryMillis = getMonotonicMillis();
+
+  WriteExecutor(
+      ServingSession session,
+      ServingPort port,
+      RocksStateStore store,
+      RecordOptions options,
+      Consumer<Throwable> failureHandler) {
+    this.session = session;
+    this.port = port;
+    this.store = store;
+    this.options = options;
+    this.failureHandler = failureHandler;
+    queue = new WriteQueue(options);
+    overlay = new RowOverlay(store.getLatestRows());
+    thread = Thread.ofPlatform().name("write-executor").daemon().unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void submitJob(WriteJob job) {
+    queue.addJob(job);
+    LockSupport.unpark(thread);
+  }
+
+  /** Refuses all requests that have not been proposed. Does not wait. */
+  void stop() {
+    isStopped = true;
+    LockSupport.unpark(thread);
+  }
+
+  /** Called when an entry has been committed or applied. */
+  void onProgress() {
+    if (isWaitingForCapacity) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private void run() {
+    try (StoreLease lease = store.tryLease()) {
+      while (!isStopped && !store.getAppliedIndex().isAtLeast(session.startIndex())) {
+        LockSupport.parkNanos(queue.refuseOverdueJobs());
+      }
+      if (lease != null && !isStopped) {
+        serve(new KeyspaceWriter(overlay, session.history().epoch(), options.tokenPolicy()));
+      }
+    } catch (RuntimeException | Error failure) {
+      failureHandler.accept(failure);
+    } finally {
+      refuseRemainingRequests();
+    }
+  }
+
+  private void serve(KeyspaceWriter keyspace) {
+    while (!isStopped) {
+      long overdueNanos = queue.refuseOverdueJobs();
+      long expiryMillis =
+          keyspace.getMillisUntilNextExpiry(options.clock().millis()) + EXPIRY_DELAY_MILLIS;
+      boolean hasWork = currentJob != null || !queue.isEmpty() || expiryMillis <= 0;
+      // Set before capacity is checked, so that a commit in between still ends the wait.
+      isWaitingForCapacity = hasWork;
+      releaseAppliedEntries();
+      if (!hasWork) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(expiryMillis));
+      } else if (uncommittedCount.get() >= MAX_UNCOMMITTED_COUNT
+          || overlay.getSealedBytes() >= MAX_UNAPPLIED_BYTES) {
+        LockSupport.parkNanos(overdueNanos);
+      } else {
+        isWaitingForCapacity = false;
+        proposeEntry(keyspace, expiryMillis <= 0);
+      }
+    }
+  }
+
+  private void releaseAppliedEntries() {
+    LogIndex appliedIndex = store.getAppliedIndex();
+    while (!unappliedProposals.isEmpty()) {
+      LogIndex index = unappliedProposals.element().getCommittedIndex();
+      if (index == null || index.isAfter(appliedIndex)) {
+        return;
+      }
+      unappliedProposals.remove();
+      overlay.releaseOldestEntry();
+    }
+  }
+
+  private void proposeEntry(KeyspaceWriter keyspace, boolean isExpiryDue) {
+    Proposal proposal = new Proposal(this::onCommit, this::stop);
+    openProposal = proposal;
+    long nowMillis = getMonotonicMillis();
+    keyspace.beginEntry(options.clock().millis(), nowMillis - lastEntryMillis);
+    lastEntryMillis = nowMillis;
+    executeJobs(keyspace, proposal);
+    if (isExpiryDue) {
+      keyspace.deleteExpiredRecords();
+    }
+    if (proposal.hasRequests() || overlay.getOpenBytes() > 0) {
+      byte[] payload = keyspace.sealEntry();
+      unappliedProposals.add(proposal);
+      uncommittedCount.incrementAndGet();
+      openProposal = null;
+      port.propose(session, payload, proposal);
+    }
+  }
+
+  /** Runs queued requests until there are none or the entry is full. */
+  private void executeJobs(KeyspaceWriter keyspace, Proposal proposal) {
+    // A request's own size and what it reads count too, so that every entry is bounded in time.
+    long workBytes = 0;
+    while (workBytes < 2 * TARGET_ENTRY_BYTES) {
+      WriteJob job = currentJob != null ? currentJob : queue.pollJob();
+      if (job == null) {
+        return;
+      }
+      currentJob = job;
+      List<Request> requests = job.requests();
+      int endIndex = nextRequestIndex;
+      while (endIndex < requests.size() && workBytes < 2 * TARGET_ENTRY_BYTES) {
+        Request request = requests.get(endIndex++);
+        long startBytes = overlay.getOpenBytes();
+        request.execute(keyspace);
+        workBytes +=
+            request.getSizeBytes() + keyspace.getReadBytes() + overlay.getOpenBytes() - startBytes;
+      }
+      proposal.addRequests(job.listener(), requests.subList(nextRequestIndex, endIndex));
+      boolean isJobDone = endIndex == requests.size();
+      currentJob = isJobDone ? null : job;
+      nextRequestIndex = isJobDone ? 0 : endIndex;
+    }
+  }
+
+  private void onCommit() {
+    uncommittedCount.decrementAndGet();
+    onProgress();
+  }
+
+  private void refuseRemainingRequests() {
+    if (openProposal != null) {
+      openProposal.onNotApplied();
+    }
+    if (currentJob != null) {
+      List<Request> requests = currentJob.requests();
+      currentJob
+          .listener()
+          .onResult(requests.subList(nextRequestIndex, requests.size()), WriteResult.NOT_LEADER);
+    }
+    queue.close();
+  }
+
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,32 @@
+package io.rejoindb.records;
+
+import io.rejoindb.resp.Reply;
+import java.util.List;
+
+/** What became of requests that were given to the write executor. */
+enum WriteResult {
+  COMMITTED,
+  NOT_LEADER,
+  OVERLOADED,
+  UNKNOWN;
+
+  private static final Reply OVERLOAD_ERROR =
+      Reply.error("NOTAPPLIED the leader is overloaded; retry later");
+  private static final Reply UNKNOWN_ERROR =
+      Reply.error("UNKNOWNOUTCOME leadership was lost before the write committed");
+
+  /** Gives {@code requests} this result. Must run on their connection's thread. */
+  void completeRequests(List<Request> requests) {
+    for (Request request : requests) {
+      if (this == COMMITTED) {
+        request.complete(Request.Outcome.REPLIED);
+      } else if (this == OVERLOADED) {
+        request.completeWithError(OVERLOAD_ERROR);
+      } else if (this == UNKNOWN && request.isWrite()) {
+        request.completeWithError(UNKNOWN_ERROR);
+      } else {
+        request.complete(Request.Outcome.NOT_LEADER);
+      }
+    }
+  }
+}

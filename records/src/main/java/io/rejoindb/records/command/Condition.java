@@ -1,0 +1,79 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.StoredRecord;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** One {@code IF} clause of {@code RJ.TXN}, and the index of the word that follows it. */
+record Condition(Predicate<KeyspaceReader> predicate, int endIndex) {
+  /** Parses {@code key condition...} at {@code index}. */
+  static Condition parse(Arguments arguments, int index) {
+    byte[] key = arguments.getBytes(index);
+    return switch (arguments.getKeyword(index + 1)) {
+      case "EXISTS" -> new Condition(keyspace -> keyspace.getVersion(key) != 0, index + 2);
+      case "MISSING" -> new Condition(keyspace -> keyspace.getVersion(key) == 0, index + 2);
+      case "VERSION" -> {
+        long version = arguments.getLong(index + 2);
+        yield new Condition(keyspace -> keyspace.getVersion(key) == version, index + 3);
+      }
+      case "VALUE" -> {
+        Predicate<byte[]> comparison = parseComparison(arguments, index + 2);
+        yield new Condition(keyspace -> testString(keyspace, key, comparison), index + 4);
+      }
+      case "FIELD" -> {
+        byte[] field = arguments.getBytes(index + 2);
+        Predicate<byte[]> comparison = parseComparison(arguments, index + 3);
+        yield new Condition(keyspace -> testField(keyspace, key, field, comparison), index + 5);
+      }
+      default ->
+          throw new CommandException(
+              "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE or FIELD"
+                  .formatted(arguments.getText(index + 1)));
+    };
+  }
+
+  private static boolean testString(
+      KeyspaceReader keyspace, byte[] key, Predicate<byte[]> comparison) {
+    StoredRecord record = keyspace.findRecord(key);
+    return record != null && record.isString() && comparison.test(record.copyBody());
+  }
+
+  private static boolean testField(
+      KeyspaceReader keyspace, byte[] key, byte[] field, Predicate<byte[]> comparison) {
+    StoredRecord record = keyspace.findRecord(key);
+    byte[] value =
+        record == null || record.isString() ? null : keyspace.openHash(record).getValue(field);
+    return value != null && comparison.test(value);
+  }
+
+  private static Predicate<byte[]> parseComparison(Arguments arguments, int index) {
+    byte[] operand = arguments.getBytes(index + 1);
+    return switch (arguments.getKeyword(index)) {
+      case "EQ" -> value -> Arrays.equals(value, operand);
+      case "NE" -> value -> !Arrays.equals(value, operand);
+      case "LT" -> compareNumbers(operand, order -> order < 0);
+      case "LE" -> compareNumbers(operand, order -> order <= 0);
+      case "GT" -> compareNumbers(operand, order -> order > 0);
+      case "GE" -> compareNumbers(operand, order -> order >= 0);
+      default ->
+          throw new CommandException(
+              "ERR unknown operator '%s'; expected EQ, NE, LT, LE, GT or GE"
+                  .formatted(arguments.getText(index)));
+    };
+  }
+
+  private static Predicate<byte[]> compareNumbers(byte[] operand, IntPredicate acceptsOrder) {
+    BigDecimal bound = ExtendedFloat.parseDecimal(operand);
+    if (bound == null) {
+      throw new CommandException("ERR the operand of LT, LE, GT or GE is not a decimal number");
+    }
+    return value -> {
+      BigDecimal number = ExtendedFloat.parseDecimal(value);
+      return number != null && acceptsOrder.test(number.compareTo(bound));
+    };
+  }
+}

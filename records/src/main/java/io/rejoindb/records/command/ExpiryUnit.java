@@ -1,0 +1,53 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+
+/** The ways to state an expiry time, named as in the options of {@code SET}. */
+enum ExpiryUnit {
+  EX(1000, true),
+  PX(1, true),
+  EXAT(1000, false),
+  PXAT(1, false);
+
+  private final long unitMillis;
+  private final boolean isRelative;
+
+  ExpiryUnit(long unitMillis, boolean isRelative) {
+    this.unitMillis = unitMillis;
+    this.isRelative = isRelative;
+  }
+
+  /** Returns the Unix milliseconds that the argument at {@code index}, of any sign, stands for. */
+  long parseTime(KeyspaceReader keyspace, Arguments arguments, int index) {
+    long amount = arguments.getLong(index);
+    try {
+      return Math.addExact(Math.multiplyExact(amount, unitMillis), getOrigin(keyspace));
+    } catch (ArithmeticException _) {
+      throw createError(arguments);
+    }
+  }
+
+  /** Like {@link #parseTime}, for an argument that must be positive. */
+  long parsePositiveTime(KeyspaceReader keyspace, Arguments arguments, int index) {
+    if (arguments.getLong(index) <= 0) {
+      throw createError(arguments);
+    }
+    return parseTime(keyspace, arguments, index);
+  }
+
+  /** Converts a time in Unix milliseconds to this unit, rounded to the nearest. */
+  long formatTime(KeyspaceReader keyspace, long timeMillis) {
+    long millis = Math.max(0, timeMillis - getOrigin(keyspace));
+    return Long.divideUnsigned(millis + unitMillis / 2, unitMillis);
+  }
+
+  private long getOrigin(KeyspaceReader keyspace) {
+    return isRelative ? keyspace.getTimeMillis() : 0;
+  }
+
+  private static CommandException createError(Arguments arguments) {
+    return new CommandException(
+        "ERR invalid expire time in '" + arguments.commandName() + "' command");
+  }
+}

@@ -1,0 +1,141 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.HashEditor;
+import io.rejoindb.records.keyspace.HashReader;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands on named fields of a hash. */
+final class HashCommands {
+  private HashCommands() {}
+
+  static List<Command> createCommands() {
+    KeyPositions key = KeyPositions.FIRST;
+    return new CommandGroup("hash")
+        .addRead("hget", 3, key, (keyspace, arguments) -> Reply.bulk(getField(keyspace, arguments)))
+        .addRead("hmget", -3, key, HashCommands::executeHmget)
+        .addRead("hexists", 3, key, HashCommands::executeHexists)
+        .addRead("hstrlen", 3, key, HashCommands::executeHstrlen)
+        .addRead("hlen", 2, key, HashCommands::executeHlen)
+        .addWrite("hset", -4, key, HashCommands::executeHset)
+        .addWrite("hmset", -4, key, HashCommands::executeHmset)
+        .addWrite("hsetnx", 4, key, HashCommands::executeHsetnx)
+        .addWrite("hdel", -3, key, HashCommands::executeHdel)
+        .addWrite("hgetdel", -5, key, HashCommands::executeHgetdel)
+        .addWrite("hincrby", 4, key, HashCommands::executeHincrby)
+        .addWrite("hincrbyfloat", 4, key, HashCommands::executeHincrbyfloat)
+        .getCommands();
+  }
+
+  private static byte @Nullable [] getField(KeyspaceReader keyspace, Arguments arguments) {
+    return keyspace.openHash(arguments.getKey()).getValue(arguments.getBytes(2));
+  }
+
+  private static Reply executeHmget(KeyspaceReader keyspace, Arguments arguments) {
+    HashReader hash = keyspace.openHash(arguments.getKey());
+    List<Reply> values = new ArrayList<>(arguments.getCount() - 2);
+    for (int index = 2; index < arguments.getCount(); index++) {
+      values.add(Reply.bulk(hash.getValue(arguments.getBytes(index))));
+    }
+    return Reply.array(values);
+  }
+
+  private static Reply executeHexists(KeyspaceReader keyspace, Arguments arguments) {
+    return Replies.ofBoolean(getField(keyspace, arguments) != null);
+  }
+
+  private static Reply executeHstrlen(KeyspaceReader keyspace, Arguments arguments) {
+    byte[] value = getField(keyspace, arguments);
+    return Reply.integer(value == null ? 0 : value.length);
+  }
+
+  private static Reply executeHlen(KeyspaceReader keyspace, Arguments arguments) {
+    return Reply.integer(keyspace.openHash(arguments.getKey()).getFieldCount());
+  }
+
+  private static Reply executeHset(KeyspaceWriter keyspace, Arguments arguments) {
+    arguments.checkPairs(2);
+    HashEditor hash = keyspace.editHash(arguments.getKey());
+    int addedCount = 0;
+    for (int index = 2; index < arguments.getCount(); index += 2) {
+      addedCount += hash.putField(arguments.getBytes(index), arguments.getBytes(index + 1)) ? 1 : 0;
+    }
+    hash.save();
+    return Reply.integer(addedCount);
+  }
+
+  private static Reply executeHmset(KeyspaceWriter keyspace, Arguments arguments) {
+    executeHset(keyspace, arguments);
+    return Reply.OK;
+  }
+
+  private static Reply executeHsetnx(KeyspaceWriter keyspace, Arguments arguments) {
+    return getField(keyspace, arguments) == null
+        ? executeHset(keyspace, arguments)
+        : Replies.ofBoolean(false);
+  }
+
+  private static Reply executeHdel(KeyspaceWriter keyspace, Arguments arguments) {
+    HashEditor hash = keyspace.editHash(arguments.getKey());
+    int removedCount = 0;
+    for (int index = 2; index < arguments.getCount(); index++) {
+      removedCount += hash.removeField(arguments.getBytes(index)) ? 1 : 0;
+    }
+    hash.save();
+    return Reply.integer(removedCount);
+  }
+
+  private static Reply executeHgetdel(KeyspaceWriter keyspace, Arguments arguments) {
+    if (!arguments.getKeyword(2).equals("FIELDS")) {
+      throw Arguments.createSyntaxError();
+    }
+    if (arguments.getLong(3) != arguments.getCount() - 4) {
+      throw new CommandException(
+          "ERR numfields should be greater than 0 and match the provided number of fields");
+    }
+    HashEditor hash = keyspace.editHash(arguments.getKey());
+    List<Reply> values = new ArrayList<>();
+    for (int index = 4; index < arguments.getCount(); index++) {
+      values.add(Reply.bulk(hash.getValue(arguments.getBytes(index))));
+      hash.removeField(arguments.getBytes(index));
+    }
+    hash.save();
+    return Reply.array(values);
+  }
+
+  private static Reply executeHincrby(KeyspaceWriter keyspace, Arguments arguments) {
+    long increment = arguments.getLong(3);
+    HashEditor hash = keyspace.editHash(arguments.getKey());
+    byte[] current = hash.getValue(arguments.getBytes(2));
+    long value =
+        current == null ? 0 : Numbers.requireLong(current, "ERR hash value is not an integer");
+    long sum = Numbers.addExactly(value, increment);
+    hash.putField(arguments.getBytes(2), Numbers.formatLong(sum));
+    hash.save();
+    return Reply.integer(sum);
+  }
+
+  private static Reply executeHincrbyfloat(KeyspaceWriter keyspace, Arguments arguments) {
+    ExtendedFloat increment =
+        ExtendedFloat.parse(arguments.getBytes(3), CounterCommands.FLOAT_ERROR);
+    if (increment.isInfinite()) {
+      throw new CommandException("ERR value is NaN or Infinity");
+    }
+    HashEditor hash = keyspace.editHash(arguments.getKey());
+    byte[] current = hash.getValue(arguments.getBytes(2));
+    ExtendedFloat value =
+        current == null
+            ? ExtendedFloat.ZERO
+            : ExtendedFloat.parse(current, "ERR hash value is not a float");
+    byte[] sum = value.addAndFormat(increment);
+    hash.putField(arguments.getBytes(2), sum);
+    hash.save();
+    return Reply.bulk(sum);
+  }
+}

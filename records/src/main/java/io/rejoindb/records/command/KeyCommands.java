@@ -1,0 +1,121 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.resp.Reply;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The commands on keys of any type. */
+final class KeyCommands {
+  private KeyCommands() {}
+
+  static List<Command> createCommands() {
+    return new CommandGroup("generic")
+        .addRead("exists", -2, KeyPositions.ALL, KeyCommands::executeExists)
+        .addRead("touch", -2, KeyPositions.ALL, KeyCommands::executeExists)
+        .addRead("type", 2, KeyPositions.FIRST, KeyCommands::executeType)
+        .addRead("dbsize", 1, KeyPositions.NONE, KeyCommands::executeDbsize)
+        .addWrite("del", -2, KeyPositions.ALL, KeyCommands::executeDel)
+        .addWrite("unlink", -2, KeyPositions.ALL, KeyCommands::executeDel)
+        .addWrite("rename", 3, KeyPositions.FIRST_TWO, KeyCommands::executeRename)
+        .addWrite("renamenx", 3, KeyPositions.FIRST_TWO, KeyCommands::executeRenamenx)
+        .addWrite("copy", -3, KeyPositions.FIRST_TWO, KeyCommands::executeCopy)
+        .addWrite("flushall", -1, KeyPositions.NONE, KeyCommands::executeFlush)
+        .addWrite("flushdb", -1, KeyPositions.NONE, KeyCommands::executeFlush)
+        .getCommands();
+  }
+
+  private static Reply executeExists(KeyspaceReader keyspace, Arguments arguments) {
+    int count = 0;
+    for (int index = 1; index < arguments.getCount(); index++) {
+      count += keyspace.peekRecord(arguments.getBytes(index)) == null ? 0 : 1;
+    }
+    return Reply.integer(count);
+  }
+
+  private static Reply executeType(KeyspaceReader keyspace, Arguments arguments) {
+    StoredRecord record = keyspace.peekRecord(arguments.getKey());
+    return Reply.simpleString(record == null ? "none" : record.getTypeName());
+  }
+
+  private static Reply executeDbsize(KeyspaceReader keyspace, Arguments arguments) {
+    return Reply.integer(keyspace.getKeyCount());
+  }
+
+  private static Reply executeDel(KeyspaceWriter keyspace, Arguments arguments) {
+    int count = 0;
+    for (int index = 1; index < arguments.getCount(); index++) {
+      count += keyspace.deleteRecord(keyspace.peekRecord(arguments.getBytes(index))) ? 1 : 0;
+    }
+    return Reply.integer(count);
+  }
+
+  private static Reply executeRename(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord source = requireSource(keyspace, arguments);
+    byte[] targetKey = arguments.getBytes(2);
+    if (!Arrays.equals(arguments.getKey(), targetKey)) {
+      keyspace.deleteRecord(keyspace.peekRecord(targetKey));
+      keyspace.moveRecord(source, targetKey);
+    }
+    return Reply.OK;
+  }
+
+  private static Reply executeRenamenx(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord source = requireSource(keyspace, arguments);
+    boolean isFree = keyspace.peekRecord(arguments.getBytes(2)) == null;
+    if (isFree) {
+      keyspace.moveRecord(source, arguments.getBytes(2));
+    }
+    return Replies.ofBoolean(isFree);
+  }
+
+  private static StoredRecord requireSource(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord source = keyspace.peekRecord(arguments.getKey());
+    if (source == null) {
+      throw new CommandException("ERR no such key");
+    }
+    return source;
+  }
+
+  private static Reply executeCopy(KeyspaceWriter keyspace, Arguments arguments) {
+    boolean canReplace = false;
+    for (int index = 3; index < arguments.getCount(); index++) {
+      switch (arguments.getKeyword(index)) {
+        case "REPLACE" -> canReplace = true;
+        case "DB" -> {
+          if (arguments.getLong(++index) != 0) {
+            throw new CommandException("ERR DB index is out of range");
+          }
+        }
+        default -> throw Arguments.createSyntaxError();
+      }
+    }
+    byte[] targetKey = arguments.getBytes(2);
+    if (Arrays.equals(arguments.getKey(), targetKey)) {
+      throw new CommandException("ERR source and destination objects are the same");
+    }
+    StoredRecord source = keyspace.peekRecord(arguments.getKey());
+    StoredRecord target = keyspace.peekRecord(targetKey);
+    if (source == null || (target != null && !canReplace)) {
+      return Replies.ofBoolean(false);
+    }
+    keyspace.deleteRecord(target);
+    keyspace.copyRecord(source, targetKey);
+    return Replies.ofBoolean(true);
+  }
+
+  private static Reply executeFlush(KeyspaceWriter keyspace, Arguments arguments) {
+    if (arguments.getCount() > 2
+        || (arguments.getCount() == 2
+            && !Set.of("SYNC", "ASYNC").contains(arguments.getKeyword(1)))) {
+      throw Arguments.createSyntaxError();
+    }
+    keyspace.deleteAllRecords();
+    return Reply.OK;
+  }
+}

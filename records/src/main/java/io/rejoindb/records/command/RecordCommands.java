@@ -1,0 +1,110 @@
+package io.rejoindb.records.command;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.RecordCursor;
+import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code RJ.GET}, {@code RJ.VERSION} and {@code RJ.RANGE}: reads that show versions. */
+final class RecordCommands {
+  private static final long DEFAULT_PAGE_SIZE = 100;
+  private static final long MAX_PAGE_SIZE = 1000;
+
+  private RecordCommands() {}
+
+  static List<Command> createCommands() {
+    return new CommandGroup("record")
+        .addRead("rj.get", 2, KeyPositions.FIRST, RecordCommands::executeGet)
+        .addRead("rj.version", 2, KeyPositions.FIRST, RecordCommands::executeVersion)
+        .addScan("rj.range", -2, KeyPositions.FIRST, RecordCommands::executeRange)
+        .getCommands();
+  }
+
+  private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {
+    StoredRecord record = keyspace.findRecord(arguments.getKey());
+    return record == null
+        ? Reply.NULL
+        : Reply.array(Reply.integer(record.getVersion()), readValue(keyspace, record));
+  }
+
+  private static Reply executeVersion(KeyspaceReader keyspace, Arguments arguments) {
+    return Reply.integer(keyspace.getVersion(arguments.getKey()));
+  }
+
+  private static Reply executeRange(KeyspaceReader keyspace, Arguments arguments) {
+    byte[] prefix = arguments.getKey();
+    RowRange range = findPartitionRange(prefix);
+    if (range == null) {
+      throw new CommandException("ERR the prefix must include a whole, non-empty {tag}");
+    }
+    byte[] afterKey = null;
+    long limit = DEFAULT_PAGE_SIZE;
+    ScanOrder order = ScanOrder.ASCENDING;
+    for (int index = 2; index < arguments.getCount(); index++) {
+      switch (arguments.getKeyword(index)) {
+        case "AFTER" -> afterKey = arguments.getBytes(++index);
+        case "LIMIT" -> limit = arguments.getLong(++index);
+        case "REVERSE" -> order = ScanOrder.DESCENDING;
+        default -> throw Arguments.createSyntaxError();
+      }
+    }
+    if (limit < 1) {
+      throw new CommandException("ERR LIMIT must be positive, but is " + limit);
+    }
+    if (afterKey != null) {
+      Arguments.checkKeyLength(afterKey);
+      RowKey after = RowKeys.forRecord(HashSlots.computeSlot(prefix), afterKey);
+      range =
+          order == ScanOrder.ASCENDING
+              ? range.startAt(after.getSuccessor())
+              : range.endBefore(after);
+    }
+    return readPage(keyspace, range, order, Math.min(limit, MAX_PAGE_SIZE));
+  }
+
+  private static Reply readPage(
+      KeyspaceReader keyspace, RowRange range, ScanOrder order, long limit) {
+    List<Reply> rows = new ArrayList<>();
+    long maxReadBytes = keyspace.getReadBytes() + ScanOptions.MAX_PAGE_BYTES;
+    Reply lastKey = Reply.NULL;
+    try (RecordCursor records = keyspace.openCursor(range, order)) {
+      for (StoredRecord header; (header = records.readNextHeader()) != null; ) {
+        if (rows.size() >= limit || keyspace.getReadBytes() >= maxReadBytes) {
+          return Reply.array(lastKey, Reply.array(rows));
+        }
+        StoredRecord record = records.readBody(header);
+        lastKey = Reply.bulk(record.getKey());
+        rows.add(
+            Reply.array(lastKey, Reply.integer(record.getVersion()), readValue(keyspace, record)));
+      }
+    }
+    return Reply.array(Reply.NULL, Reply.array(rows));
+  }
+
+  private static Reply readValue(KeyspaceReader keyspace, StoredRecord record) {
+    return record.isString()
+        ? Replies.ofString(record)
+        : Reply.map(Replies.flattenFields(keyspace.openHash(record).readAllFields()));
+  }
+
+  /** Returns the rows of the keys that start with {@code prefix}; null unless it holds a tag. */
+  static @Nullable RowRange findPartitionRange(byte[] prefix) {
+    String text = new String(prefix, ISO_8859_1);
+    int openIndex = text.indexOf('{');
+    return openIndex >= 0 && text.indexOf('}', openIndex) > openIndex + 1
+        ? RowRange.ofPrefix(RowKeys.forRecord(prefix).bytes())
+        : null;
+  }
+}

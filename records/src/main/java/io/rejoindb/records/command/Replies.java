@@ -1,0 +1,40 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.keyspace.HashField;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the replies that several commands share. */
+final class Replies {
+  private static final Reply ZERO = Reply.integer(0);
+  private static final Reply ONE = Reply.integer(1);
+
+  private Replies() {}
+
+  static Reply ofBoolean(boolean value) {
+    return value ? ONE : ZERO;
+  }
+
+  /** Returns the value of a string record, or nil if {@code record} is null. */
+  static Reply ofString(@Nullable StoredRecord record) {
+    return record == null ? Reply.NULL : record.sliceBody(0, record.getLength());
+  }
+
+  /** Returns names and values in alternation. */
+  static List<Reply> flattenFields(List<HashField> fields) {
+    List<Reply> elements = new ArrayList<>(2 * fields.size());
+    for (HashField field : fields) {
+      elements.add(Reply.bulk(field.name()));
+      elements.add(Reply.bulk(field.value()));
+    }
+    return elements;
+  }
+
+  /** Returns one page of {@code SCAN} or {@code HSCAN}. */
+  static Reply ofScanPage(long nextCursor, List<Reply> elements) {
+    return Reply.array(Reply.bulk(Long.toString(nextCursor)), Reply.array(elements));
+  }
+}

@@ -1,0 +1,101 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.RecordCursor;
+import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The commands that list the keys of a group. */
+final class ScanCommands {
+  /** A page takes up to this many more keys than were asked for, to end at the end of a slot. */
+  private static final int MAX_OVERSHOOT_COUNT = 16;
+
+  private static final int RANDOM_SAMPLE_SIZE = 64;
+  private static final ScanCursors CURSORS = new ScanCursors();
+
+  private ScanCommands() {}
+
+  static List<Command> createCommands() {
+    return new CommandGroup("generic")
+        .addScan("scan", -2, KeyPositions.NONE, ScanCommands::executeScan)
+        .addScan("keys", 2, KeyPositions.NONE, ScanCommands::executeKeys)
+        .addScan("randomkey", 1, KeyPositions.NONE, ScanCommands::executeRandomkey)
+        .getCommands();
+  }
+
+  private static Reply executeScan(KeyspaceReader keyspace, Arguments arguments) {
+    ScanOptions options = ScanOptions.parse(arguments, false);
+    RowRange range =
+        findCandidates(options.pattern()).startAt(CURSORS.findStart(keyspace, options.cursor()));
+    List<Reply> keys = new ArrayList<>();
+    long visitedCount = 0;
+    long pageBytes = 0;
+    int previousSlot = -1;
+    try (RecordCursor records = keyspace.openCursor(range, ScanOrder.ASCENDING)) {
+      for (StoredRecord record; (record = records.readNextHeader()) != null; visitedCount++) {
+        boolean isFirstInSlot = record.getSlot() != previousSlot;
+        if (visitedCount >= options.count() + (isFirstInSlot ? 0 : MAX_OVERSHOOT_COUNT)
+            || pageBytes >= ScanOptions.MAX_PAGE_BYTES) {
+          return Replies.ofScanPage(CURSORS.createCursor(record, isFirstInSlot), keys);
+        }
+        previousSlot = record.getSlot();
+        byte[] key = record.getKey();
+        if (options.pattern().matches(key)
+            && (options.typeName() == null || options.typeName().equals(record.getTypeName()))) {
+          keyspace.countReadBytes(key.length);
+          pageBytes += key.length;
+          keys.add(Reply.bulk(key));
+        }
+      }
+    }
+    return Replies.ofScanPage(0, keys);
+  }
+
+  private static Reply executeKeys(KeyspaceReader keyspace, Arguments arguments) {
+    GlobPattern pattern = new GlobPattern(arguments.getBytes(1));
+    List<Reply> keys = new ArrayList<>();
+    try (RecordCursor records = keyspace.openCursor(findCandidates(pattern), ScanOrder.ASCENDING)) {
+      for (StoredRecord record; (record = records.readNextHeader()) != null; ) {
+        byte[] key = record.getKey();
+        if (pattern.matches(key)) {
+          keyspace.countReadBytes(key.length);
+          keys.add(Reply.bulk(key));
+        }
+      }
+    }
+    return Reply.array(keys);
+  }
+
+  /** Picks among the keys that follow a random slot, wrapping around. It is not uniform. */
+  private static Reply executeRandomkey(KeyspaceReader keyspace, Arguments arguments) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    RowKey start = RowKeys.forRecord(random.nextInt(HashSlots.SLOT_COUNT), new byte[0]);
+    RowRange all = RowFamily.RECORD.getRange();
+    List<byte[]> sample = new ArrayList<>();
+    for (RowRange range : List.of(all.startAt(start), all.endBefore(start))) {
+      try (RecordCursor records = keyspace.openCursor(range, ScanOrder.ASCENDING)) {
+        for (StoredRecord record;
+            sample.size() < RANDOM_SAMPLE_SIZE && (record = records.readNextHeader()) != null; ) {
+          sample.add(record.getKey());
+        }
+      }
+    }
+    return sample.isEmpty() ? Reply.NULL : Reply.bulk(sample.get(random.nextInt(sample.size())));
+  }
+
+  /** Returns the rows that can match: one partition if the pattern starts with a whole tag. */
+  private static RowRange findCandidates(GlobPattern pattern) {
+    RowRange partition = RecordCommands.findPartitionRange(pattern.getLiteralPrefix());
+    return partition == null ? RowFamily.RECORD.getRange() : partition;
+  }
+}

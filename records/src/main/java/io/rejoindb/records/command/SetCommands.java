@@ -1,0 +1,136 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.resp.Reply;
+import java.util.List;
+import java.util.Set;
+
+/** The commands that replace or delete whole strings. */
+final class SetCommands {
+  private static final Set<String> SET_OPTIONS = Set.of("NX", "XX", "IFEQ", "GET", "KEEPTTL");
+  private static final Set<String> MSETEX_OPTIONS = Set.of("NX", "XX", "KEEPTTL");
+  private static final Set<String> GETEX_OPTIONS = Set.of("PERSIST");
+
+  private SetCommands() {}
+
+  static List<Command> createCommands() {
+    KeyPositions key = KeyPositions.FIRST;
+    return new CommandGroup("string")
+        .addWrite("set", -3, key, SetCommands::executeSet)
+        .addWrite("setnx", 3, key, SetCommands::executeMsetnx)
+        .addWrite("setex", 4, key, createSetexHandler(ExpiryUnit.EX))
+        .addWrite("psetex", 4, key, createSetexHandler(ExpiryUnit.PX))
+        .addWrite("getset", 3, key, SetCommands::executeGetset)
+        .addWrite("getdel", 2, key, SetCommands::executeGetdel)
+        .addWrite("getex", -2, key, SetCommands::executeGetex)
+        .addWrite("delifeq", 3, key, SetCommands::executeDelifeq)
+        .addWrite("mset", -3, KeyPositions.PAIRS, SetCommands::executeMset)
+        .addWrite("msetnx", -3, KeyPositions.PAIRS, SetCommands::executeMsetnx)
+        .addWrite("msetex", -4, KeyPositions.COUNTED_PAIRS, SetCommands::executeMsetex)
+        .getCommands();
+  }
+
+  private static Reply executeSet(KeyspaceWriter keyspace, Arguments arguments) {
+    byte[] key = arguments.getKey();
+    SetOptions options = new SetOptions(keyspace, arguments, 3, SET_OPTIONS);
+    StoredRecord current =
+        options.needsString() ? keyspace.findString(key) : keyspace.peekRecord(key);
+    boolean isConditionMet = options.isConditionMet(current);
+    if (isConditionMet) {
+      keyspace.putString(key, current, arguments.getBytes(2), options.getExpiryTime(current));
+    }
+    if (options.hasGet()) {
+      return Replies.ofString(current);
+    }
+    return isConditionMet ? Reply.OK : Reply.NULL;
+  }
+
+  private static Command.Handler<KeyspaceWriter> createSetexHandler(ExpiryUnit unit) {
+    return (keyspace, arguments) -> {
+      byte[] key = arguments.getKey();
+      long expiryTime = unit.parsePositiveTime(keyspace, arguments, 2);
+      keyspace.putString(key, keyspace.peekRecord(key), arguments.getBytes(3), expiryTime);
+      return Reply.OK;
+    };
+  }
+
+  private static Reply executeGetset(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    keyspace.putString(arguments.getKey(), current, arguments.getBytes(2), StoredRecord.NO_EXPIRY);
+    return Replies.ofString(current);
+  }
+
+  private static Reply executeGetdel(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    keyspace.deleteRecord(current);
+    return Replies.ofString(current);
+  }
+
+  private static Reply executeGetex(KeyspaceWriter keyspace, Arguments arguments) {
+    SetOptions options = new SetOptions(keyspace, arguments, 2, GETEX_OPTIONS);
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    if (current != null
+        && options.hasExpiryOption()
+        && options.getExpiryTime(current) != current.getExpiryTime()) {
+      keyspace.setExpiryTime(current, options.getExpiryTime(current));
+    }
+    return Replies.ofString(current);
+  }
+
+  private static Reply executeDelifeq(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    return Replies.ofBoolean(
+        current != null
+            && current.hasBody(arguments.getBytes(2))
+            && keyspace.deleteRecord(current));
+  }
+
+  private static Reply executeMset(KeyspaceWriter keyspace, Arguments arguments) {
+    arguments.checkPairs(1);
+    for (int index = 1; index < arguments.getCount(); index += 2) {
+      byte[] key = arguments.getBytes(index);
+      keyspace.putString(
+          key, keyspace.peekRecord(key), arguments.getBytes(index + 1), StoredRecord.NO_EXPIRY);
+    }
+    return Reply.OK;
+  }
+
+  private static Reply executeMsetnx(KeyspaceWriter keyspace, Arguments arguments) {
+    arguments.checkPairs(1);
+    for (int index = 1; index < arguments.getCount(); index += 2) {
+      if (keyspace.peekRecord(arguments.getBytes(index)) != null) {
+        return Replies.ofBoolean(false);
+      }
+    }
+    executeMset(keyspace, arguments);
+    return Replies.ofBoolean(true);
+  }
+
+  private static Reply executeMsetex(KeyspaceWriter keyspace, Arguments arguments) {
+    String countError = "ERR invalid numkeys value or out of range";
+    long keyCount = Numbers.requireLong(arguments.getBytes(1), countError);
+    if (keyCount < 1 || keyCount > Integer.MAX_VALUE) {
+      throw new CommandException(countError);
+    }
+    if (keyCount > (arguments.getCount() - 2) / 2) {
+      throw Arguments.createSyntaxError();
+    }
+    int endIndex = 2 + 2 * (int) keyCount;
+    SetOptions options = new SetOptions(keyspace, arguments, endIndex, MSETEX_OPTIONS);
+    for (int index = 2; index < endIndex; index += 2) {
+      if (!options.isConditionMet(keyspace.peekRecord(arguments.getBytes(index)))) {
+        return Replies.ofBoolean(false);
+      }
+    }
+    for (int index = 2; index < endIndex; index += 2) {
+      byte[] key = arguments.getBytes(index);
+      StoredRecord current = keyspace.peekRecord(key);
+      keyspace.putString(
+          key, current, arguments.getBytes(index + 1), options.getExpiryTime(current));
+    }
+    return Replies.ofBoolean(true);
+  }
+}

@@ -1,0 +1,148 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.RecordLimits;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that read strings, or change a part of one. */
+final class StringCommands {
+  private static final byte[] EMPTY = {};
+
+  private StringCommands() {}
+
+  static List<Command> createCommands() {
+    KeyPositions key = KeyPositions.FIRST;
+    return new CommandGroup("string")
+        .addRead("get", 2, key, StringCommands::executeGet)
+        .addRead("mget", -2, KeyPositions.ALL, StringCommands::executeMget)
+        .addRead("strlen", 2, key, StringCommands::executeStrlen)
+        .addRead("getrange", 4, key, StringCommands::executeGetrange)
+        .addRead("substr", 4, key, StringCommands::executeGetrange)
+        .addRead("getbit", 3, key, StringCommands::executeGetbit)
+        .addWrite("append", 3, key, StringCommands::executeAppend)
+        .addWrite("setrange", 4, key, StringCommands::executeSetrange)
+        .addWrite("setbit", 4, key, StringCommands::executeSetbit)
+        .getCommands();
+  }
+
+  private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {
+    return Replies.ofString(keyspace.findString(arguments.getKey()));
+  }
+
+  private static Reply executeMget(KeyspaceReader keyspace, Arguments arguments) {
+    List<Reply> values = new ArrayList<>(arguments.getCount() - 1);
+    for (int index = 1; index < arguments.getCount(); index++) {
+      StoredRecord record = keyspace.findRecord(arguments.getBytes(index));
+      values.add(Replies.ofString(record != null && record.isString() ? record : null));
+    }
+    return Reply.array(values);
+  }
+
+  private static Reply executeStrlen(KeyspaceReader keyspace, Arguments arguments) {
+    return Reply.integer(getLength(keyspace.findString(arguments.getKey())));
+  }
+
+  private static Reply executeGetrange(KeyspaceReader keyspace, Arguments arguments) {
+    long start = arguments.getLong(2);
+    long end = arguments.getLong(3);
+    StoredRecord record = keyspace.findString(arguments.getKey());
+    if (record == null || (start < 0 && end < 0 && start > end)) {
+      return Reply.bulk(EMPTY);
+    }
+    int length = record.getLength();
+    long first = Math.max(0, start < 0 ? length + start : start);
+    long last = Math.min(length - 1, Math.max(0, end < 0 ? length + end : end));
+    return first > last
+        ? Reply.bulk(EMPTY)
+        : record.sliceBody((int) first, (int) (last - first + 1));
+  }
+
+  private static Reply executeAppend(KeyspaceWriter keyspace, Arguments arguments) {
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    return writeRange(keyspace, arguments, current, getLength(current), arguments.getBytes(2));
+  }
+
+  private static Reply executeSetrange(KeyspaceWriter keyspace, Arguments arguments) {
+    long offset = arguments.getLong(2);
+    if (offset < 0) {
+      throw new CommandException("ERR offset is out of range");
+    }
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    byte[] part = arguments.getBytes(3);
+    return part.length == 0
+        ? Reply.integer(getLength(current))
+        : writeRange(keyspace, arguments, current, offset, part);
+  }
+
+  private static Reply writeRange(
+      KeyspaceWriter keyspace,
+      Arguments arguments,
+      @Nullable StoredRecord current,
+      long offset,
+      byte[] part) {
+    RecordLimits.checkValueLength(offset + part.length);
+    byte[] value = copyPadded(current, (int) offset + part.length);
+    System.arraycopy(part, 0, value, (int) offset, part.length);
+    keyspace.updateString(arguments.getKey(), current, value);
+    return Reply.integer(value.length);
+  }
+
+  private static Reply executeGetbit(KeyspaceReader keyspace, Arguments arguments) {
+    int offset = parseBitOffset(arguments);
+    StoredRecord record = keyspace.findString(arguments.getKey());
+    return Replies.ofBoolean(
+        record != null
+            && offset / Byte.SIZE < record.getLength()
+            && (record.copyBody()[offset / Byte.SIZE] & getBitMask(offset)) != 0);
+  }
+
+  private static Reply executeSetbit(KeyspaceWriter keyspace, Arguments arguments) {
+    int offset = parseBitOffset(arguments);
+    String bitError = "ERR bit is not an integer or out of range";
+    long bit = Numbers.requireLong(arguments.getBytes(3), bitError);
+    if (bit != 0 && bit != 1) {
+      throw new CommandException(bitError);
+    }
+    StoredRecord current = keyspace.findString(arguments.getKey());
+    int byteIndex = offset / Byte.SIZE;
+    byte[] value = copyPadded(current, byteIndex + 1);
+    boolean wasSet = (value[byteIndex] & getBitMask(offset)) != 0;
+    if (wasSet != (bit == 1)) {
+      value[byteIndex] ^= getBitMask(offset);
+    }
+    if (current == null || !current.hasBody(value)) {
+      keyspace.updateString(arguments.getKey(), current, value);
+    }
+    return Replies.ofBoolean(wasSet);
+  }
+
+  private static int parseBitOffset(Arguments arguments) {
+    String error = "ERR bit offset is not an integer or out of range";
+    long offset = Numbers.requireLong(arguments.getBytes(2), error);
+    if (offset < 0 || offset / Byte.SIZE >= RecordLimits.MAX_VALUE_BYTES) {
+      throw new CommandException(error);
+    }
+    return (int) offset;
+  }
+
+  private static byte getBitMask(int offset) {
+    return (byte) (0x80 >> (offset % Byte.SIZE));
+  }
+
+  private static byte[] copyPadded(@Nullable StoredRecord record, int minLength) {
+    byte[] value = record == null ? EMPTY : record.copyBody();
+    return value.length >= minLength ? value : Arrays.copyOf(value, minLength);
+  }
+
+  private static int getLength(@Nullable StoredRecord record) {
+    return record == null ? 0 : record.getLength();
+  }
+}

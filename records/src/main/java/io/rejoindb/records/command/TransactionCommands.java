@@ -1,0 +1,151 @@
+package io.rejoindb.records.command;
+
+import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.TokenResult;
+import io.rejoindb.records.keyspace.TokenTable;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
+final class TransactionCommands {
+  private static final String TXN = "rj.txn";
+  private static final String ONCE = "rj.once";
+  private static final int MAX_TOKEN_BYTES = 256;
+
+  private TransactionCommands() {}
+
+  /** A command within another, whose arguments have been checked. */
+  private record NestedCommand(Command command, byte[][] words) {
+    Reply execute(KeyspaceWriter keyspace) {
+      return command.execute(keyspace, words);
+    }
+  }
+
+  static List<Command> createCommands() {
+    return new CommandGroup("record")
+        .addWrite(TXN, -2, KeyPositions.FIRST, TransactionCommands::executeTxn)
+        .addWrite(ONCE, -4, KeyPositions.FIRST, TransactionCommands::executeOnce)
+        .getCommands();
+  }
+
+  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
+    List<Condition> conditions = new ArrayList<>();
+    int index = 2;
+    while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
+      Arguments.checkKeyLength(arguments.getBytes(index + 1));
+      checkSlot(arguments, arguments.getBytes(index + 1));
+      conditions.add(Condition.parse(arguments, index + 1));
+      index = conditions.getLast().endIndex();
+    }
+    List<NestedCommand> commands = parseSteps(arguments, index);
+    for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
+      if (!conditions.get(conditionIndex).predicate().test(keyspace)) {
+        return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));
+      }
+    }
+    List<Reply> replies = new ArrayList<>(commands.size());
+    try {
+      commands.forEach(command -> replies.add(command.execute(keyspace)));
+    } catch (CommandException failure) {
+      throw new CommandException(
+          "TXNABORT the command at index " + replies.size() + " failed: " + failure.getMessage());
+    }
+    return Reply.array(Replies.ofBoolean(true), Reply.array(replies));
+  }
+
+  private static List<NestedCommand> parseSteps(Arguments arguments, int startIndex) {
+    List<NestedCommand> commands = new ArrayList<>();
+    for (int index = startIndex; index < arguments.getCount(); ) {
+      if (!arguments.getKeyword(index).equals("DO")) {
+        throw new CommandException(
+            "ERR syntax error at '%s'; expected IF clauses, then DO clauses"
+                .formatted(arguments.getText(index)));
+      }
+      long wordCount = arguments.getLong(index + 1);
+      index += 2;
+      if (wordCount < 1 || wordCount > arguments.getCount() - index) {
+        throw new CommandException(
+            "ERR the count of DO is %d, but %d arguments follow"
+                .formatted(wordCount, arguments.getCount() - index));
+      }
+      commands.add(parseNested(arguments, index, index + (int) wordCount));
+      index += (int) wordCount;
+    }
+    return commands;
+  }
+
+  private static Reply executeOnce(KeyspaceWriter keyspace, Arguments arguments) {
+    byte[] token = arguments.getBytes(2);
+    if (token.length == 0 || token.length > MAX_TOKEN_BYTES) {
+      throw new CommandException(
+          "ERR the token has %d bytes; expected 1 to %d".formatted(token.length, MAX_TOKEN_BYTES));
+    }
+    NestedCommand nested = parseNested(arguments, 3, arguments.getCount());
+    long fingerprint = computeFingerprint(arguments.getKey(), nested);
+    TokenTable tokens = keyspace.getTokens();
+    TokenResult earlier = tokens.findResult(token);
+    if (earlier != null) {
+      if (earlier.fingerprint() != fingerprint) {
+        throw new CommandException("TOKENREUSED the token was used with other arguments");
+      }
+      keyspace.countReadBytes(earlier.encodedReply().length);
+      return earlier.decodeReply();
+    }
+    tokens.checkCapacity();
+    Reply reply;
+    try {
+      reply = nested.execute(keyspace);
+    } catch (CommandException failure) {
+      reply = failure.toReply();
+    }
+    TokenResult result = TokenResult.of(fingerprint, reply);
+    if (result.encodedReply().length > TokenResult.MAX_REPLY_BYTES) {
+      throw new CommandException(
+          "ERR the reply exceeds the %d bytes that RJ.ONCE can remember; nothing was changed"
+              .formatted(TokenResult.MAX_REPLY_BYTES));
+    }
+    tokens.addResult(token, result);
+    return reply;
+  }
+
+  /** Covers the key and the command, but not the letter case of the command's name. */
+  private static long computeFingerprint(byte[] key, NestedCommand nested) {
+    byte[][] words = nested.words.clone();
+    words[0] = key;
+    return Fingerprints.compute(words) + nested.command.getName().hashCode();
+  }
+
+  private static NestedCommand parseNested(Arguments arguments, int startIndex, int endIndex) {
+    byte[][] words = Arrays.copyOfRange(arguments.words(), startIndex, endIndex);
+    Command command = CommandTable.find(words[0]);
+    if (command != null) {
+      command.checkArguments(words);
+    }
+    if (command == null
+        || command.getKeyPositions().first() == 0
+        || command.getName().equals(ONCE)
+        || command.getName().equals(arguments.commandName())) {
+      throw new CommandException(
+          "ERR '%s' is not a command that '%s' can run"
+              .formatted(arguments.getText(startIndex), arguments.commandName()));
+    }
+    KeyPositions keys = command.getKeyPositions();
+    int lastIndex = command.findLastKeyIndex(words);
+    for (int index = keys.first(); index <= lastIndex; index += keys.step()) {
+      checkSlot(arguments, words[index]);
+    }
+    return new NestedCommand(command, words);
+  }
+
+  private static void checkSlot(Arguments arguments, byte[] key) {
+    if (!Arrays.equals(key, arguments.getKey())
+        && HashSlots.computeSlot(key) != HashSlots.computeSlot(arguments.getKey())) {
+      throw new CommandException("CROSSSLOT Keys in request don't hash to the same slot");
+    }
+  }
+}

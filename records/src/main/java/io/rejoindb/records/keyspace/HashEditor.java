@@ -1,0 +1,119 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowKey;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes a hash. {@link #save} completes the change.
+ *
+ * <p>A hash starts small, as one row, and becomes large for good once it outgrows the bounds below.
+ * An update therefore writes one field, or at most {@value #MAX_SMALL_BYTES} bytes.
+ */
+public final class HashEditor extends HashReader {
+  private static final int MAX_SMALL_BYTES = 2048;
+  private static final int MAX_SMALL_FIELD_COUNT = 128;
+
+  private final KeyspaceWriter writer;
+  private final RowKey rowKey;
+  private final @Nullable StoredRecord original;
+  private long hashId;
+  private int smallBytes;
+  private boolean isModified;
+
+  HashEditor(KeyspaceWriter writer, RowKey rowKey, @Nullable StoredRecord original) {
+    super(writer, original);
+    this.writer = writer;
+    this.rowKey = rowKey;
+    this.original = original;
+    if (original != null && original.getEncoding() == StoredRecord.LARGE_HASH) {
+      hashId = original.getHashId();
+    } else if (original != null) {
+      smallBytes = original.getLength();
+    }
+  }
+
+  /** Sets a field, and returns whether it is new. */
+  public boolean putField(byte[] name, byte[] value) {
+    if (name.length > RecordLimits.MAX_KEY_BYTES) {
+      throw new CommandException(
+          "ERR field name of %d bytes exceeds the limit of %d bytes"
+              .formatted(name.length, RecordLimits.MAX_KEY_BYTES));
+    }
+    RecordLimits.checkValueLength(value.length);
+    isModified = true;
+    if (fieldPrefix == null) {
+      return putSmallField(new HashField(name, value));
+    }
+    RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
+    boolean isNew = writer.getRows().getValue(fieldKey) == null;
+    writer.putRow(fieldKey, value);
+    largeFieldCount += isNew ? 1 : 0;
+    return isNew;
+  }
+
+  /** Removes a field, and returns whether it existed. */
+  public boolean removeField(byte[] name) {
+    if (fieldPrefix == null) {
+      int index = findSmallField(name);
+      if (index < 0) {
+        return false;
+      }
+      smallBytes -= SmallHashCodec.getEncodedSize(smallFields.remove(index));
+    } else {
+      RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
+      if (writer.getRows().getValue(fieldKey) == null) {
+        return false;
+      }
+      writer.deleteRow(fieldKey);
+      largeFieldCount--;
+    }
+    isModified = true;
+    return true;
+  }
+
+  /** Writes the record with a new version, or deletes it if it has no field left. */
+  public void save() {
+    if (!isModified) {
+      return;
+    }
+    long expiryTime = original == null ? StoredRecord.NO_EXPIRY : original.getExpiryTime();
+    if (getFieldCount() == 0) {
+      if (original != null) {
+        writer.deleteRecordRow(original);
+      }
+    } else if (fieldPrefix == null) {
+      byte[] body = SmallHashCodec.encodeFields(smallFields, smallBytes);
+      writer.putRecordRow(rowKey, original, StoredRecord.SMALL_HASH, expiryTime, body);
+    } else {
+      byte[] body =
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(hashId).putLong(largeFieldCount).array();
+      writer.putRecordRow(rowKey, original, StoredRecord.LARGE_HASH, expiryTime, body);
+    }
+  }
+
+  private boolean putSmallField(HashField field) {
+    int index = findSmallField(field.name());
+    if (index < 0) {
+      smallFields.add(field);
+    } else {
+      smallBytes -= SmallHashCodec.getEncodedSize(smallFields.set(index, field));
+    }
+    smallBytes += SmallHashCodec.getEncodedSize(field);
+    if (smallBytes > MAX_SMALL_BYTES || smallFields.size() > MAX_SMALL_FIELD_COUNT) {
+      convertToLargeHash();
+    }
+    return index < 0;
+  }
+
+  private void convertToLargeHash() {
+    hashId = writer.allocateVersion();
+    byte[] prefix = RowKeys.forHash(RowKeys.getSlot(rowKey), hashId);
+    for (HashField field : smallFields) {
+      writer.putRow(RowKeys.forField(prefix, field.name()), field.value());
+    }
+    fieldPrefix = prefix;
+    largeFieldCount = smallFields.size();
+    smallFields.clear();
+  }
+}

@@ -1,0 +1,105 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a hash, whether its fields are in its record (small) or in rows of their own (large). */
+public class HashReader {
+  private static final long MAX_CURSOR = 0xffff_ffffL;
+
+  private final KeyspaceReader keyspace;
+
+  /** The fields of a small hash. Empty for a large one. */
+  final List<HashField> smallFields;
+
+  /** The prefix of the field rows of a large hash. Null for a small one. */
+  byte @Nullable [] fieldPrefix;
+
+  long largeFieldCount;
+
+  /** Some fields of a hash, and the cursor that follows them, which is 0 at the end. */
+  public record Page(List<HashField> fields, long nextCursor) {}
+
+  HashReader(KeyspaceReader keyspace, @Nullable StoredRecord record) {
+    this.keyspace = keyspace;
+    if (record != null && record.getEncoding() == StoredRecord.SMALL_HASH) {
+      smallFields = SmallHashCodec.decodeFields(record.wrapBody());
+    } else {
+      smallFields = new ArrayList<>();
+      if (record != null) {
+        fieldPrefix = record.getFieldPrefix();
+        largeFieldCount = record.getLargeHashFieldCount();
+      }
+    }
+  }
+
+  public final long getFieldCount() {
+    return fieldPrefix == null ? smallFields.size() : largeFieldCount;
+  }
+
+  /** Returns the value of the field {@code name}, or null if there is none. */
+  public final byte @Nullable [] getValue(byte[] name) {
+    if (fieldPrefix == null) {
+      int index = findSmallField(name);
+      return index < 0 ? null : smallFields.get(index).value();
+    }
+    byte[] value = keyspace.getRows().getValue(RowKeys.forField(fieldPrefix, name));
+    keyspace.countReadBytes(value == null ? 0 : value.length);
+    return value;
+  }
+
+  public final List<HashField> readAllFields() {
+    return readPage(0, Long.MAX_VALUE, Long.MAX_VALUE).fields();
+  }
+
+  /**
+   * Returns the fields from {@code cursor} on, until about {@code maxCount} fields or {@code
+   * maxBytes} bytes have been read. A small hash is always returned whole.
+   */
+  public final Page readPage(long cursor, long maxCount, long maxBytes) {
+    if (fieldPrefix == null || Long.compareUnsigned(cursor, MAX_CURSOR) > 0) {
+      return new Page(smallFields, 0);
+    }
+    RowRange range =
+        RowRange.ofPrefix(fieldPrefix)
+            .startAt(RowKeys.forField(fieldPrefix, (int) cursor, new byte[0]));
+    List<HashField> fields = new ArrayList<>();
+    long startBytes = keyspace.getReadBytes();
+    long lastPosition = -1;
+    try (RowCursor rows = keyspace.getRows().openCursor(range, ScanOrder.ASCENDING)) {
+      while (rows.advance()) {
+        RowKey key = rows.getKey();
+        long position =
+            Integer.toUnsignedLong(ByteBuffer.wrap(key.bytes()).getInt(RowKeys.FIELD_HASH_OFFSET));
+        boolean isFull =
+            fields.size() >= maxCount || keyspace.getReadBytes() - startBytes >= maxBytes;
+        // A cursor cannot point between two fields with the same CRC.
+        if (isFull && position != lastPosition) {
+          return new Page(fields, position);
+        }
+        lastPosition = position;
+        HashField field = new HashField(key.getSuffix(RowKeys.FIELD_NAME_OFFSET), rows.getValue());
+        keyspace.countReadBytes(field.name().length);
+        keyspace.countReadBytes(field.value().length);
+        fields.add(field);
+      }
+    }
+    return new Page(fields, 0);
+  }
+
+  final int findSmallField(byte[] name) {
+    for (int index = 0; index < smallFields.size(); index++) {
+      if (Arrays.equals(smallFields.get(index).name(), name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

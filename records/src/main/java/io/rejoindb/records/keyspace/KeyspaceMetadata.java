@@ -1,0 +1,47 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowReader;
+import java.nio.ByteBuffer;
+
+/** The mutable content of the metadata row, which every log entry rewrites. */
+final class KeyspaceMetadata {
+  private static final int ENCODED_SIZE = 6 * Long.BYTES;
+
+  long keyCount;
+
+  /** The highest number that has been given out as a version or a hash id. */
+  long lastVersion;
+
+  /** A key whose expiry time is at or before this time has expired, whatever any clock says. */
+  long clockMillis;
+
+  long tokenGeneration;
+  long tokenGenerationAgeMillis;
+  long tokenGenerationBytes;
+
+  static KeyspaceMetadata read(RowReader rows) {
+    KeyspaceMetadata metadata = new KeyspaceMetadata();
+    byte[] row = rows.getValue(RowKeys.METADATA);
+    if (row != null) {
+      ByteBuffer source = ByteBuffer.wrap(row);
+      metadata.keyCount = source.getLong();
+      metadata.lastVersion = source.getLong();
+      metadata.clockMillis = source.getLong();
+      metadata.tokenGeneration = source.getLong();
+      metadata.tokenGenerationAgeMillis = source.getLong();
+      metadata.tokenGenerationBytes = source.getLong();
+    }
+    return metadata;
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(ENCODED_SIZE)
+        .putLong(keyCount)
+        .putLong(lastVersion)
+        .putLong(clockMillis)
+        .putLong(tokenGeneration)
+        .putLong(tokenGenerationAgeMillis)
+        .putLong(tokenGenerationBytes)
+        .array();
+  }
+}

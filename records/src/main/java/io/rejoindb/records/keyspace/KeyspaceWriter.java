@@ -1,0 +1,281 @@
+package io.rejoindb.records.keyspace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of the keyspace during one serving session: it reads what earlier commands
+ * wrote, and collects the effects of commands for the next log entry. Confined to one thread.
+ */
+public final class KeyspaceWriter extends KeyspaceReader {
+  /**
+   * A history starts its versions at its epoch shifted by this many bits. That leaves 11 years at
+   * 200,000 writes per second to each epoch, and 128 epochs below 2^53.
+   */
+  private static final int EPOCH_SHIFT = 46;
+
+  /** Up to this many field rows are deleted one by one: range tombstones slow RocksDB's reads. */
+  private static final int MAX_POINT_DELETION_COUNT = 256;
+
+  private static final int MAX_EXPIRY_BATCH_BYTES = 256 << 10;
+
+  private final RowOverlay overlay;
+  private final KeyspaceMetadata metadata;
+  private final ExpiryIndex expiryIndex;
+  private final TokenTable tokens;
+  private final CreationLog creationLog = new CreationLog();
+  private long requestStartBytes;
+
+  /**
+   * Creates the writer of a session.
+   *
+   * @param epoch the number of times that the group's history was forcibly recovered
+   */
+  public KeyspaceWriter(RowOverlay overlay, long epoch, TokenPolicy tokenPolicy) {
+    super(overlay, 0);
+    this.overlay = overlay;
+    this.metadata = KeyspaceMetadata.read(overlay);
+    this.expiryIndex = new ExpiryIndex(overlay);
+    this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
+    metadata.lastVersion = Math.max(metadata.lastVersion, epoch << EPOCH_SHIFT);
+  }
+
+  /**
+   * Starts a log entry, whose commands all run at one time.
+   *
+   * @param wallTimeMillis the local time
+   * @param elapsedMillis the monotonic time since this session's previous entry
+   */
+  public void beginEntry(long wallTimeMillis, long elapsedMillis) {
+    localTimeMillis = wallTimeMillis;
+    // The logged clock may go back only when no key that it declared expired is still stored. A
+    // leader whose clock was far ahead thus does not stop time for its successors.
+    if (wallTimeMillis > metadata.clockMillis
+        || expiryIndex.getEarliestTime() > metadata.clockMillis) {
+      metadata.clockMillis = wallTimeMillis;
+    }
+    tokens.advanceTime(elapsedMillis);
+  }
+
+  /** Ends the log entry and returns its payload. */
+  public byte[] sealEntry() {
+    tokens.writePendingRows();
+    overlay.putRow(RowKeys.METADATA, metadata.encode());
+    return overlay.sealEntry();
+  }
+
+  @Override
+  public void beginRequest() {
+    super.beginRequest();
+    requestStartBytes = overlay.getOpenBytes();
+  }
+
+  /** Runs {@code action}, and discards its effects if it throws a {@link CommandException}. */
+  public Reply runAtomically(Supplier<Reply> action) {
+    int savepoint = overlay.createSavepoint();
+    long keyCount = metadata.keyCount;
+    try {
+      return action.get();
+    } catch (CommandException failure) {
+      overlay.rollBack(savepoint);
+      metadata.keyCount = keyCount;
+      throw failure;
+    }
+  }
+
+  public TokenTable getTokens() {
+    return tokens;
+  }
+
+  public CreationLog getCreationLog() {
+    return creationLog;
+  }
+
+  /**
+   * Stores a string.
+   *
+   * @param current the key's present record, of any type, or null if it has none
+   */
+  public void putString(byte[] key, @Nullable StoredRecord current, byte[] value, long expiryTime) {
+    RecordLimits.checkValueLength(value.length);
+    if (isInPast(expiryTime)) {
+      deleteRecord(current);
+      return;
+    }
+    RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
+    deleteFieldRows(current);
+    putRecordRow(rowKey, current, StoredRecord.STRING, expiryTime, value);
+  }
+
+  /** Stores a string with the expiry time of {@code current}. */
+  public void updateString(byte[] key, @Nullable StoredRecord current, byte[] value) {
+    putString(
+        key, current, value, current == null ? StoredRecord.NO_EXPIRY : current.getExpiryTime());
+  }
+
+  /** Opens the hash at {@code key}, empty if there is none, and throws if it is a string. */
+  public HashEditor editHash(byte[] key) {
+    RowKey rowKey = RowKeys.forRecord(key);
+    return new HashEditor(this, rowKey, checkType(findRecordToReplace(rowKey), false));
+  }
+
+  /** Sets or removes the expiry time. A time in the past deletes the record. */
+  public void setExpiryTime(StoredRecord record, long expiryTime) {
+    if (isInPast(expiryTime)) {
+      deleteRecord(record);
+    } else {
+      putRecordRow(record.rowKey(), record, record.getEncoding(), expiryTime, record.copyBody());
+    }
+  }
+
+  /** Moves {@code source} to {@code key}, which is in the same slot and has no record. */
+  public void moveRecord(StoredRecord source, byte[] key) {
+    deleteRecordRow(source);
+    copyRecordRow(source, key);
+  }
+
+  /** Copies {@code source} to {@code key}, which has no record. */
+  public void copyRecord(StoredRecord source, byte[] key) {
+    if (source.getEncoding() != StoredRecord.LARGE_HASH) {
+      copyRecordRow(source, key);
+      return;
+    }
+    HashEditor copy = editHash(key);
+    for (HashField field : openHash(source).readAllFields()) {
+      copy.putField(field.name(), field.value());
+    }
+    copy.save();
+    setExpiryTime(requireNonNull(peekRecord(key)), source.getExpiryTime());
+  }
+
+  /** Deletes {@code record} unless it is null, and returns whether it did. */
+  public boolean deleteRecord(@Nullable StoredRecord record) {
+    if (record == null) {
+      return false;
+    }
+    deleteFieldRows(record);
+    deleteRecordRow(record);
+    return true;
+  }
+
+  public void deleteAllRecords() {
+    if (metadata.keyCount > 0) {
+      overlay.deleteFamily(RowFamily.RECORD);
+      overlay.deleteFamily(RowFamily.FIELD);
+      overlay.deleteFamily(RowFamily.EXPIRY);
+      metadata.keyCount = 0;
+    }
+  }
+
+  /** Returns for how long, at least, {@link #deleteExpiredRecords} has nothing to do. */
+  public long getMillisUntilNextExpiry(long wallTimeMillis) {
+    long earliestTime = expiryIndex.getEarliestTime();
+    return earliestTime <= metadata.clockMillis && wallTimeMillis < metadata.clockMillis
+        ? Integer.MIN_VALUE
+        : earliestTime - wallTimeMillis;
+  }
+
+  /** Deletes some of the expired records. */
+  public void deleteExpiredRecords() {
+    long maxOpenBytes = overlay.getOpenBytes() + MAX_EXPIRY_BATCH_BYTES;
+    for (byte[] key : expiryIndex.findExpiredKeys(metadata.clockMillis)) {
+      if (overlay.getOpenBytes() > maxOpenBytes) {
+        return;
+      }
+      beginRequest();
+      // A lookup deletes a record that has expired.
+      findRecordToReplace(RowKeys.forRecord(key));
+    }
+  }
+
+  @Override
+  KeyspaceMetadata getMetadata() {
+    return metadata;
+  }
+
+  @Override
+  void discardExpired(StoredRecord record) {
+    deleteRecord(record);
+  }
+
+  long allocateVersion() {
+    return ++metadata.lastVersion;
+  }
+
+  void putRecordRow(
+      RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] body) {
+    long version = allocateVersion();
+    if (current == null) {
+      metadata.keyCount++;
+      creationLog.recordCreation(rowKey);
+    }
+    expiryIndex.updateRow(
+        rowKey, current == null ? StoredRecord.NO_EXPIRY : current.getExpiryTime(), expiryTime);
+    putRow(rowKey, StoredRecord.encodeRow(encoding, version, expiryTime, body));
+  }
+
+  void deleteRecordRow(StoredRecord record) {
+    metadata.keyCount--;
+    expiryIndex.updateRow(record.rowKey(), record.getExpiryTime(), StoredRecord.NO_EXPIRY);
+    deleteRow(record.rowKey());
+  }
+
+  void putRow(RowKey key, byte[] value) {
+    overlay.putRow(key, value);
+    checkWrittenBytes();
+  }
+
+  void deleteRow(RowKey key) {
+    overlay.deleteRow(key);
+    checkWrittenBytes();
+  }
+
+  private void checkWrittenBytes() {
+    if (overlay.getOpenBytes() - requestStartBytes > RecordLimits.MAX_WRITTEN_BYTES) {
+      throw new CommandException(
+          "ERR the request writes more than " + RecordLimits.MAX_WRITTEN_BYTES + " bytes");
+    }
+  }
+
+  private boolean isInPast(long expiryTime) {
+    return expiryTime != StoredRecord.NO_EXPIRY && expiryTime <= metadata.clockMillis;
+  }
+
+  private void copyRecordRow(StoredRecord source, byte[] key) {
+    putRecordRow(
+        RowKeys.forRecord(key),
+        null,
+        source.getEncoding(),
+        source.getExpiryTime(),
+        source.copyBody());
+  }
+
+  private void deleteFieldRows(@Nullable StoredRecord record) {
+    if (record == null || record.getEncoding() != StoredRecord.LARGE_HASH) {
+      return;
+    }
+    RowRange range = RowRange.ofPrefix(record.getFieldPrefix());
+    if (record.getLargeHashFieldCount() > MAX_POINT_DELETION_COUNT) {
+      overlay.deleteUnreachableRows(range);
+      return;
+    }
+    List<RowKey> keys = new ArrayList<>();
+    try (RowCursor rows = overlay.openCursor(range, ScanOrder.ASCENDING)) {
+      while (rows.advance()) {
+        keys.add(rows.getKey());
+      }
+    }
+    keys.forEach(this::deleteRow);
+  }
+}

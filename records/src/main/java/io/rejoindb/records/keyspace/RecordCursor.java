@@ -1,0 +1,39 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowCursor;
+import org.jspecify.annotations.Nullable;
+
+/** A scan of records that skips expired ones, and copies a value only on request. */
+public final class RecordCursor implements AutoCloseable {
+  private final KeyspaceReader keyspace;
+  private final RowCursor rows;
+
+  RecordCursor(KeyspaceReader keyspace, RowCursor rows) {
+    this.keyspace = keyspace;
+    this.rows = rows;
+  }
+
+  /** Returns the next record, whose body may be missing, or null at the end. */
+  public @Nullable StoredRecord readNextHeader() {
+    while (rows.advance()) {
+      StoredRecord header =
+          new StoredRecord(rows.getKey(), rows.getValuePrefix(StoredRecord.HEADER_SIZE));
+      if (!keyspace.isExpired(header)) {
+        return header;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the whole record of the last {@code header}. */
+  public StoredRecord readBody(StoredRecord header) {
+    byte[] row = rows.getValue();
+    keyspace.countReadBytes(header.rowKey().bytes().length + (long) row.length);
+    return new StoredRecord(header.rowKey(), row);
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

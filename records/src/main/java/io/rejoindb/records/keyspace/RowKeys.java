@@ -1,0 +1,72 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.resp.HashSlots;
+import java.nio.ByteBuffer;
+
+/**
+ * The keys of rows. All integers are big-endian.
+ *
+ * <pre>
+ * record  'r' slot(2) key
+ * field   'f' slot(2) hashId(8) crc32c(field)(4) field
+ * expiry  'x' time(8) key
+ * </pre>
+ *
+ * Fields are keyed by an id that is never reused, so a hash is renamed or deleted without touching
+ * them, and by their CRC, which is the cursor of {@code HSCAN}.
+ */
+public final class RowKeys {
+  static final RowKey METADATA = RowKey.of(RowFamily.METADATA.allocateKey(0));
+
+  static final int RECORD_KEY_OFFSET = 1 + Short.BYTES;
+  static final int FIELD_HASH_OFFSET = 1 + Short.BYTES + Long.BYTES;
+  static final int FIELD_NAME_OFFSET = FIELD_HASH_OFFSET + Integer.BYTES;
+  static final int EXPIRY_KEY_OFFSET = 1 + Long.BYTES;
+
+  private RowKeys() {}
+
+  public static RowKey forRecord(byte[] key) {
+    return forRecord(HashSlots.computeSlot(key), key);
+  }
+
+  public static RowKey forRecord(int slot, byte[] key) {
+    return RowKey.of(
+        RowFamily.RECORD.allocateKey(Short.BYTES + key.length).putShort((short) slot).put(key));
+  }
+
+  static int getSlot(RowKey recordKey) {
+    return ByteBuffer.wrap(recordKey.bytes()).getShort(1);
+  }
+
+  /** Returns the prefix of the field rows of a hash. */
+  static byte[] forHash(int slot, long hashId) {
+    return RowFamily.FIELD
+        .allocateKey(Short.BYTES + Long.BYTES)
+        .putShort((short) slot)
+        .putLong(hashId)
+        .array();
+  }
+
+  static RowKey forField(byte[] hashPrefix, byte[] name) {
+    return forField(hashPrefix, RowKey.computeHash(name), name);
+  }
+
+  static RowKey forField(byte[] hashPrefix, int nameHash, byte[] name) {
+    return RowKey.of(
+        ByteBuffer.allocate(FIELD_NAME_OFFSET + name.length)
+            .put(hashPrefix)
+            .putInt(nameHash)
+            .put(name));
+  }
+
+  static RowKey forExpiry(long timeMillis, byte[] key) {
+    return RowKey.of(
+        RowFamily.EXPIRY.allocateKey(Long.BYTES + key.length).putLong(timeMillis).put(key));
+  }
+
+  static long getExpiryTime(RowKey expiryKey) {
+    return ByteBuffer.wrap(expiryKey.bytes()).getLong(1);
+  }
+}

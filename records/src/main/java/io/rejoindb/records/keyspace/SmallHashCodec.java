@@ -1,0 +1,40 @@
+package io.rejoindb.records.keyspace;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The body of a small hash: for each field, in the order of insertion, its name and its value, each
+ * after a 2-byte length.
+ */
+final class SmallHashCodec {
+  private SmallHashCodec() {}
+
+  static int getEncodedSize(HashField field) {
+    return 2 * Short.BYTES + field.name().length + field.value().length;
+  }
+
+  static byte[] encodeFields(List<HashField> fields, int encodedSize) {
+    ByteBuffer body = ByteBuffer.allocate(encodedSize);
+    for (HashField field : fields) {
+      body.putShort((short) field.name().length).put(field.name());
+      body.putShort((short) field.value().length).put(field.value());
+    }
+    return body.array();
+  }
+
+  static List<HashField> decodeFields(ByteBuffer body) {
+    List<HashField> fields = new ArrayList<>();
+    while (body.hasRemaining()) {
+      fields.add(new HashField(readString(body), readString(body)));
+    }
+    return fields;
+  }
+
+  private static byte[] readString(ByteBuffer body) {
+    byte[] string = new byte[body.getShort()];
+    body.get(string);
+    return string;
+  }
+}

@@ -1,0 +1,229 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results that {@code RJ.ONCE} remembers.
+ *
+ * <pre>
+ * single  't' generation(8) 's' token                       -&gt; result
+ * run     't' generation(8) 'r' streamId(16) lastNumber(8)  -&gt; (number(8) result)...
+ * </pre>
+ *
+ * A generation lasts one window, and the latest two are kept, so forgetting costs one range
+ * deletion. A sequenced token whose number is above all earlier ones of its stream is known to be
+ * new without a lookup, and shares one run row with the others of its stream in the same log entry.
+ * The runs of a stream never overlap. Any other token gets a single row.
+ */
+public final class TokenTable {
+  private static final byte SEQUENCED_MARKER = 0x01;
+  private static final int NUMBER_OFFSET = 1 + 2 * Long.BYTES;
+  private static final int SEQUENCED_LENGTH = NUMBER_OFFSET + Long.BYTES;
+  private static final int MAX_CACHED_STREAM_COUNT = 16_384;
+  private static final byte KIND_SINGLE = 's';
+  private static final byte KIND_RUN = 'r';
+
+  private final RowOverlay overlay;
+  private final KeyspaceMetadata metadata;
+  private final TokenPolicy policy;
+  private final LinkedHashMap<UUID, TokenStream> streams = new LinkedHashMap<>(16, 0.75f, true);
+  private final List<TokenStream> streamsWithPendingRuns = new ArrayList<>();
+
+  TokenTable(RowOverlay overlay, KeyspaceMetadata metadata, TokenPolicy policy) {
+    this.overlay = overlay;
+    this.metadata = metadata;
+    this.policy = policy;
+  }
+
+  /** Returns the result stored for {@code token}, or null if the token is new. */
+  public @Nullable TokenResult findResult(byte[] token) {
+    TokenStream stream = findStream(token);
+    if (stream == null) {
+      return findStoredResult(token, null, 0);
+    }
+    long number = getNumber(token);
+    if (number > stream.highestNumber) {
+      return null;
+    }
+    for (NumberedResult pending : stream.pendingRun) {
+      if (pending.number == number) {
+        return pending.result;
+      }
+    }
+    return findStoredResult(token, stream, number);
+  }
+
+  /** Throws a {@link CommandException} if the table takes no further token in this window. */
+  public void checkCapacity() {
+    if (metadata.tokenGenerationBytes >= policy.maxBytesPerWindow()) {
+      throw new CommandException(
+          "NOTAPPLIED the token table is full (" + policy.maxBytesPerWindow() + " bytes a window)");
+    }
+  }
+
+  /** Stores the result of a new token. The caller must not roll back afterwards. */
+  public void addResult(byte[] token, TokenResult result) {
+    TokenStream stream = findStream(token);
+    if (stream != null && getNumber(token) > stream.highestNumber) {
+      if (stream.pendingRun.isEmpty()) {
+        streamsWithPendingRuns.add(stream);
+      }
+      stream.highestNumber = getNumber(token);
+      stream.pendingRun.add(new NumberedResult(stream.highestNumber, result));
+      metadata.tokenGenerationBytes += (long) Long.BYTES + result.getEncodedSize();
+    } else {
+      overlay.putRow(
+          createSingleKey(metadata.tokenGeneration, token),
+          result.encode(ByteBuffer.allocate(result.getEncodedSize())).array());
+      metadata.tokenGenerationBytes += (long) token.length + result.getEncodedSize();
+    }
+  }
+
+  /** Starts a new generation if the current one has lasted a window. No run may be pending. */
+  void advanceTime(long elapsedMillis) {
+    metadata.tokenGenerationAgeMillis += elapsedMillis;
+    if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()) {
+      if (metadata.tokenGeneration > 0) {
+        byte[] prefix =
+            RowFamily.TOKEN.allocateKey(Long.BYTES).putLong(metadata.tokenGeneration - 1).array();
+        overlay.deleteUnreachableRows(RowRange.ofPrefix(prefix));
+      }
+      metadata.tokenGeneration++;
+      metadata.tokenGenerationAgeMillis = 0;
+      metadata.tokenGenerationBytes = 0;
+    }
+  }
+
+  /** Adds the pending runs to the log entry, which must be sealed next. */
+  void writePendingRows() {
+    for (TokenStream stream : streamsWithPendingRuns) {
+      int length = 0;
+      for (NumberedResult pending : stream.pendingRun) {
+        length += Long.BYTES + pending.result.getEncodedSize();
+      }
+      ByteBuffer run = ByteBuffer.allocate(length);
+      for (NumberedResult pending : stream.pendingRun) {
+        pending.result.encode(run.putLong(pending.number));
+      }
+      overlay.putRow(
+          createRunKey(metadata.tokenGeneration, stream.id, stream.highestNumber), run.array());
+      stream.pendingRun.clear();
+    }
+    streamsWithPendingRuns.clear();
+
+    while (streams.size() > MAX_CACHED_STREAM_COUNT) {
+      streams.pollFirstEntry();
+    }
+  }
+
+  private static long getNumber(byte[] token) {
+    return ByteBuffer.wrap(token).getLong(NUMBER_OFFSET);
+  }
+
+  /** Returns the stream of a sequenced token, or null for any other token. */
+  private @Nullable TokenStream findStream(byte[] token) {
+    if (token.length != SEQUENCED_LENGTH
+        || token[0] != SEQUENCED_MARKER
+        || token[NUMBER_OFFSET] < 0) {
+      return null;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(token);
+    return streams.computeIfAbsent(
+        new UUID(bytes.getLong(1), bytes.getLong(1 + Long.BYTES)), this::loadStream);
+  }
+
+  private TokenStream loadStream(UUID id) {
+    for (long generation : getLiveGenerations()) {
+      try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
+        if (runs.advance()) {
+          byte[] key = runs.getKey().bytes();
+          return new TokenStream(id, ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+        }
+      }
+    }
+    return new TokenStream(id, -1);
+  }
+
+  private @Nullable TokenResult findStoredResult(
+      byte[] token, @Nullable TokenStream stream, long number) {
+    for (long generation : getLiveGenerations()) {
+      byte[] row = overlay.getValue(createSingleKey(generation, token));
+      if (row != null) {
+        return TokenResult.decode(ByteBuffer.wrap(row));
+      }
+      TokenResult result = stream == null ? null : findInRun(generation, stream.id, number);
+      if (result != null) {
+        return result;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable TokenResult findInRun(long generation, UUID streamId, long number) {
+    try (RowCursor runs = openRuns(generation, streamId, number, ScanOrder.ASCENDING)) {
+      ByteBuffer run = ByteBuffer.wrap(runs.advance() ? runs.getValue() : new byte[0]);
+      while (run.hasRemaining()) {
+        long storedNumber = run.getLong();
+        TokenResult result = TokenResult.decode(run);
+        if (storedNumber == number) {
+          return result;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** Returns the generations that are kept, newest first. */
+  private long[] getLiveGenerations() {
+    long current = metadata.tokenGeneration;
+    return current == 0 ? new long[] {current} : new long[] {current, current - 1};
+  }
+
+  private RowCursor openRuns(long generation, UUID streamId, long fromNumber, ScanOrder order) {
+    RowKey end = createRunKey(generation, streamId, Long.MAX_VALUE).getSuccessor();
+    return overlay.openCursor(
+        new RowRange(createRunKey(generation, streamId, fromNumber), end), order);
+  }
+
+  private static RowKey createSingleKey(long generation, byte[] token) {
+    return RowKey.of(allocateKey(generation, KIND_SINGLE, token.length).put(token));
+  }
+
+  private static RowKey createRunKey(long generation, UUID streamId, long lastNumber) {
+    return RowKey.of(
+        allocateKey(generation, KIND_RUN, 3 * Long.BYTES)
+            .putLong(streamId.getMostSignificantBits())
+            .putLong(streamId.getLeastSignificantBits())
+            .putLong(lastNumber));
+  }
+
+  private static ByteBuffer allocateKey(long generation, byte kind, int suffixLength) {
+    return RowFamily.TOKEN.allocateKey(Long.BYTES + 1 + suffixLength).putLong(generation).put(kind);
+  }
+
+  private record NumberedResult(long number, TokenResult result) {}
+
+  private static final class TokenStream {
+    final UUID id;
+    final List<NumberedResult> pendingRun = new ArrayList<>();
+
+    /** No token of this stream that is still within its window has a higher number. */
+    long highestNumber;
+
+    TokenStream(UUID id, long highestNumber) {
+      this.id = id;
+      this.highestNumber = highestNumber;
+    }
+  }
+}

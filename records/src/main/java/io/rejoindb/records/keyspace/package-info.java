@@ -1,0 +1,2 @@
+/** Strings, hashes, versions, expiry and tokens, laid out as rows. */
+package io.rejoindb.records.keyspace;

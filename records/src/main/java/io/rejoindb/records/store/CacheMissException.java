@@ -1,0 +1,10 @@
+package io.rejoindb.records.store;
+
+/** A read that must not block needs a row that is not cached. Repeat it on a snapshot. */
+public final class CacheMissException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  CacheMissException() {
+    super("the row is not cached", null, false, false);
+  }
+}

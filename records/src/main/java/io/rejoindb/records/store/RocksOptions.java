@@ -1,0 +1,95 @@
+package io.rejoindb.records.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Properties;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** RocksDB's settings, and the native objects behind them. */
+final class RocksOptions implements AutoCloseable {
+  static final long MIN_MEMTABLE_BYTES = 4 << 20;
+  static final int MIN_BACKGROUND_JOB_COUNT = 2;
+
+  private final LRUCache blockCache;
+  private final BloomFilter filter = new BloomFilter(10);
+  private final Options options;
+
+  RocksOptions(long blockCacheBytes) {
+    blockCache = new LRUCache(blockCacheBytes, 4, false, 0.5);
+    try (DBOptions databaseOptions = createDatabaseOptions();
+        ColumnFamilyOptions familyOptions = createFamilyOptions()) {
+      options = new Options(databaseOptions, familyOptions);
+    }
+    options.setTableFormatConfig(
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setFilterPolicy(filter)
+            // Partitioned and cached, so that neither memory nor the time to open grows with data.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  private static DBOptions createDatabaseOptions() {
+    return new DBOptions()
+        .setCreateIfMissing(true)
+        .setMaxBackgroundJobs(MIN_BACKGROUND_JOB_COUNT)
+        .setAllowConcurrentMemtableWrite(false)
+        .setMaxFileOpeningThreads(1)
+        // Writes files back steadily, so that a flush does not delay the log's fsync.
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setMaxManifestFileSize(16 << 20)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0);
+  }
+
+  private static ColumnFamilyOptions createFamilyOptions() {
+    // These have no setter in the Java binding.
+    Properties properties = new Properties();
+    // A scan that passes a run of tombstones replaces it by one range tombstone.
+    properties.setProperty("min_tombstones_for_range_conversion", "128");
+    properties.setProperty("memtable_max_range_deletions", "256");
+    return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+        .setWriteBufferSize(MIN_MEMTABLE_BYTES)
+        .setMaxWriteBufferNumber(4)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
+        .setLevel0SlowdownWritesTrigger(40)
+        .setLevel0StopWritesTrigger(60)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Compaction does not rewrite large values.
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(16 << 10)
+        .setBlobFileSize(64 << 20)
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionForceThreshold(0.5);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    blockCache.close();
+  }
+}

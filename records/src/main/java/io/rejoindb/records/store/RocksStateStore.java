@@ -1,0 +1,286 @@
+package io.rejoindb.records.store;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.AppliedState;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The applied state, in RocksDB. Its write-ahead log is off: the consensus log takes that role. */
+public final class RocksStateStore implements StateStore {
+  /** A write batch starts with a sequence number, which RocksDB fills in, and a count. */
+  private static final int BATCH_HEADER_SIZE = Long.BYTES + Integer.BYTES;
+
+  /** Entries are combined into one write until it has this size. */
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
+
+  private final LocalDisk disk;
+  private final RocksDB database;
+  private final RocksOptions options;
+  private final RowCache cache;
+  private final StoreListener listener;
+  private final DigestRegistry digests;
+  private final WriteRateTuner tuner;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions latestOptions = new ReadOptions();
+  private final ReadOptions flushedOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
+  private final StampedLock leases = new StampedLock();
+
+  /** The highest RocksDB sequence number that any reader may have seen. */
+  private final AtomicLong visibleSequence;
+
+  private volatile AppliedState appliedState;
+  private volatile boolean isClosing;
+
+  RocksStateStore(
+      LocalDisk disk,
+      RocksDB database,
+      RocksOptions options,
+      AppliedState appliedState,
+      RowCache cache,
+      StoreListener listener) {
+    this.disk = disk;
+    this.database = database;
+    this.options = options;
+    this.appliedState = appliedState;
+    this.cache = cache;
+    this.listener = listener;
+    digests = new DigestRegistry(database, this, listener);
+    tuner = new WriteRateTuner(database);
+    visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
+  }
+
+  @Override
+  public AppliedState getAppliedState() {
+    return appliedState;
+  }
+
+  public LogIndex getAppliedIndex() {
+    return appliedState.position().index();
+  }
+
+  @Override
+  public void apply(List<LogEntry> entries) throws IOException {
+    digests.releaseUnusedSnapshots(false);
+    List<LogEntry> batch = new ArrayList<>();
+    int batchBytes = 0;
+    for (LogEntry entry : entries) {
+      // A call that failed for lack of space may have applied its first entries.
+      if (!entry.index().isAfter(getAppliedIndex())) {
+        continue;
+      }
+      batch.add(entry);
+      batchBytes += entry.estimateByteCount();
+      boolean isMarker = hasKind(entry, EntryPayload.KIND_DIGEST_MARKER);
+      if (isMarker || batchBytes >= TARGET_BATCH_BYTES) {
+        applyBatch(batch, isMarker);
+        batch.clear();
+        batchBytes = 0;
+      }
+    }
+    if (!batch.isEmpty()) {
+      applyBatch(batch, false);
+    }
+  }
+
+  private void applyBatch(List<LogEntry> entries, boolean endsWithMarker) throws IOException {
+    AppliedState nextState = appliedState.advance(entries);
+    byte[] encoded = encodeBatch(entries, AppliedStateRow.createChange(nextState));
+    boolean isStored = false;
+    cache.beginWrite(encoded, BATCH_HEADER_SIZE, database.getLatestSequenceNumber() + 1);
+    try (WriteBatch batch = new WriteBatch(encoded)) {
+      database.write(writeOptions, batch);
+      publishSequence(database.getLatestSequenceNumber());
+      isStored = true;
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    } finally {
+      cache.finishWrite(isStored);
+    }
+    if (endsWithMarker) {
+      digests.addMarker(nextState.position().index());
+    }
+    appliedState = nextState;
+    listener.onApplied();
+    tuner.recordWrite(encoded.length);
+  }
+
+  private static byte[] encodeBatch(List<LogEntry> entries, RowChange lastChange)
+      throws IOException {
+    List<byte[]> payloads = new ArrayList<>(entries.size());
+    int length = BATCH_HEADER_SIZE + lastChange.getEncodedSize();
+    int changeCount = 1;
+    for (LogEntry entry : entries) {
+      if (entry instanceof DataEntry data && hasKind(data, EntryPayload.KIND_CHANGES)) {
+        payloads.add(data.payload());
+        length += data.payload().length - EntryPayload.CHANGES_OFFSET;
+        changeCount += EntryPayload.readChangeCount(data.payload());
+      }
+    }
+    ByteBuffer batch = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    batch.putLong(0).putInt(changeCount);
+    for (byte[] payload : payloads) {
+      batch.put(payload, EntryPayload.CHANGES_OFFSET, payload.length - EntryPayload.CHANGES_OFFSET);
+    }
+    lastChange.encode(batch);
+    return batch.array();
+  }
+
+  private static boolean hasKind(LogEntry entry, byte kind) throws IOException {
+    return entry instanceof DataEntry data
+        && data.payload().length > 0
+        && EntryPayload.readKind(data.payload()) == kind;
+  }
+
+  private void publishSequence(long sequence) {
+    if (sequence > visibleSequence.get()) {
+      visibleSequence.accumulateAndGet(sequence, Math::max);
+    }
+  }
+
+  /** Empties the cache of hot rows, and turns it on or off. */
+  public void setCacheEnabled(boolean isEnabled) {
+    cache.reset(isEnabled);
+  }
+
+  /** Returns the present state as far as it is cached. Reads throw {@link CacheMissException}. */
+  public RowReader getCachedRows() {
+    return new CachedRows(cache, visibleSequence.get());
+  }
+
+  /** Returns a reader each of whose reads sees the latest state. The caller holds a lease. */
+  public RowReader getLatestRows() {
+    return new RowReader() {
+      @Override
+      public byte @Nullable [] getValue(RowKey key) {
+        return RowSnapshot.readThroughCache(
+            database, latestOptions, cache, key, visibleSequence.get());
+      }
+
+      @Override
+      public RowCursor openCursor(RowRange range, ScanOrder order) {
+        return RocksCursor.open(database, null, range, order);
+      }
+    };
+  }
+
+  /** Returns the present state, or null if the store is closed. */
+  public @Nullable RowSnapshot tryOpenSnapshot() {
+    StoreLease lease = tryLease();
+    if (lease == null) {
+      return null;
+    }
+    RowSnapshot snapshot = new RowSnapshot(database, cache, lease);
+    // The snapshot may include a write that the apply thread has yet to publish. A later read from
+    // the cache must not see an older state.
+    publishSequence(snapshot.getSequence());
+    return snapshot;
+  }
+
+  /** Returns a lease, or null if the store is closed. */
+  public @Nullable StoreLease tryLease() {
+    long stamp = isClosing ? 0 : leases.tryReadLock();
+    return stamp == 0 ? null : () -> leases.unlockRead(stamp);
+  }
+
+  /** Returns the digest at a marker, and starts to compute it at the first call. */
+  public DigestStatus findDigest(LogIndex markerIndex) {
+    return markerIndex.isAfter(getAppliedIndex())
+        ? new DigestStatus.Pending()
+        : digests.findDigest(markerIndex);
+  }
+
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  @Override
+  public LogIndex getFlushedIndex() throws IOException {
+    try {
+      return AppliedStateRow.read(database, flushedOptions).position().index();
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
+  }
+
+  @Override
+  public long getSizeBytes() throws IOException {
+    try {
+      return database.getLongProperty("rocksdb.live-sst-files-size")
+          + database.getLongProperty("rocksdb.live-blob-file-size")
+          + database.getLongProperty("rocksdb.cur-size-all-mem-tables");
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
+  }
+
+  @Override
+  public void requestFlush() throws IOException {
+    try (FlushOptions flushOptions =
+        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+      database.flush(flushOptions);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
+  }
+
+  @Override
+  public void checkpoint(String directory) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(disk.resolve(directory).toString());
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
+  }
+
+  /** Waits for all leases, and closes. RocksDB flushes first, if it can, to shorten the replay. */
+  @Override
+  public void close() {
+    if (isClosing) {
+      return;
+    }
+    isClosing = true;
+    listener.onClosing();
+    // Never unlocked, so that no further lease is granted.
+    var _ = leases.writeLock();
+    digests.releaseUnusedSnapshots(true);
+    database.close();
+    writeOptions.close();
+    latestOptions.close();
+    flushedOptions.close();
+    options.close();
+  }
+
+  private record CachedRows(RowCache cache, long sequence) implements RowReader {
+    @Override
+    public byte @Nullable [] getValue(RowKey key) {
+      RowCache.Version version = cache.findVersion(key, sequence);
+      if (version == null) {
+        throw new CacheMissException();
+      }
+      return version.value();
+    }
+
+    @Override
+    public RowCursor openCursor(RowRange range, ScanOrder order) {
+      throw new CacheMissException();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.rejoindb.records.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.storage.AppliedState;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.util.List;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Opens and checks RocksDB stores on a {@link LocalDisk}. */
+public final class RocksStoreFactory implements StateStore.Factory {
+  private static final long VERIFY_CACHE_BYTES = 4 << 20;
+
+  private final long blockCacheBytes;
+  private final long maxRowCacheBytes;
+  private final StoreListener listener;
+
+  public RocksStoreFactory(long blockCacheBytes, long maxRowCacheBytes, StoreListener listener) {
+    this.blockCacheBytes = blockCacheBytes;
+    this.maxRowCacheBytes = maxRowCacheBytes;
+    this.listener = listener;
+  }
+
+  @Override
+  public StateStore open(Disk disk, String directory) throws IOException {
+    RocksDB.loadLibrary();
+    hasDatabase(disk, directory);
+    LocalDisk localDisk = (LocalDisk) disk;
+    RocksOptions options = new RocksOptions(blockCacheBytes);
+    RocksDB database = null;
+    RocksStateStore store = null;
+    try (ReadOptions readOptions = new ReadOptions()) {
+      database = RocksDB.open(options.getOptions(), localDisk.resolve(directory).toString());
+      AppliedState state = AppliedStateRow.read(database, readOptions);
+      store =
+          new RocksStateStore(
+              localDisk, database, options, state, new RowCache(maxRowCacheBytes), listener);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    } finally {
+      if (store == null) {
+        if (database != null) {
+          database.close();
+        }
+        options.close();
+      }
+    }
+    listener.onOpened(store);
+    return store;
+  }
+
+  @Override
+  public AppliedState verify(Disk disk, String directory) throws IOException {
+    RocksDB.loadLibrary();
+    if (!hasDatabase(disk, directory)) {
+      return AppliedState.EMPTY;
+    }
+    String path = ((LocalDisk) disk).resolve(directory).toString();
+    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+        RocksDB database = RocksDB.openReadOnly(options.getOptions(), path);
+        ReadOptions readOptions = new ReadOptions()) {
+      database.verifyChecksum();
+      if (disk.list(directory).stream().anyMatch(name -> name.endsWith(".blob"))) {
+        readAllValues(database);
+      }
+      return AppliedStateRow.read(database, readOptions);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    } catch (StoreException failure) {
+      throw requireNonNull(failure.getCause());
+    }
+  }
+
+  /** Checks the checksums of large values, which {@code verifyChecksum} does not cover. */
+  private static void readAllValues(RocksDB database) {
+    try (RowCursor rows = RocksCursor.openFullScan(database, null)) {
+      while (rows.advance()) {
+        // Positioning on a row reads its value and checks it.
+      }
+    }
+  }
+
+  /** Throws if only data files are left, which RocksDB would replace by an empty database. */
+  private static boolean hasDatabase(Disk disk, String directory) throws IOException {
+    List<String> names = disk.list(directory);
+    if (names.contains("CURRENT")) {
+      return true;
+    }
+    if (names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+      throw new CorruptDataException("record store: " + directory + "/CURRENT is missing");
+    }
+    return false;
+  }
+}

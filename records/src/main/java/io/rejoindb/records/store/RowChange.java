@@ -1,0 +1,70 @@
+package io.rejoindb.records.store;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One effect of a command.
+ *
+ * @param tag one of the tags of {@link EntryPayload}
+ * @param key the row, or the start of the deleted range
+ * @param operand the new value, the end of the deleted range, or null for a deleted row
+ */
+record RowChange(byte tag, RowKey key, byte @Nullable [] operand) {
+  static RowChange put(RowKey key, byte[] value) {
+    return new RowChange(EntryPayload.TAG_PUT, key, value);
+  }
+
+  static RowChange delete(RowKey key) {
+    return new RowChange(EntryPayload.TAG_DELETE, key, null);
+  }
+
+  static RowChange deleteRange(RowRange range) {
+    return new RowChange(EntryPayload.TAG_DELETE_RANGE, range.start(), range.end().bytes());
+  }
+
+  boolean isRange() {
+    return tag == EntryPayload.TAG_DELETE_RANGE;
+  }
+
+  /** Returns whether this deletes a whole family. Other ranges hold only unreachable rows. */
+  boolean isFamilyDeletion() {
+    return isRange() && key.bytes().length == 1;
+  }
+
+  int getEncodedSize() {
+    return 1 + getStringSize(key.bytes()) + (operand == null ? 0 : getStringSize(operand));
+  }
+
+  void encode(ByteBuffer target) {
+    writeString(target.put(tag), key.bytes());
+    if (operand != null) {
+      writeString(target, operand);
+    }
+  }
+
+  /** Reads the variable-length integer that precedes a string. */
+  static int readLength(ByteBuffer source) {
+    int length = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = source.get();
+      length |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return length;
+      }
+    }
+  }
+
+  private static int getStringSize(byte[] string) {
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(string.length | 1);
+    return Math.ceilDiv(bitCount, 7) + string.length;
+  }
+
+  private static void writeString(ByteBuffer target, byte[] string) {
+    int length = string.length;
+    for (; length >= 0x80; length >>>= 7) {
+      target.put((byte) (length | 0x80));
+    }
+    target.put((byte) length).put(string);
+  }
+}

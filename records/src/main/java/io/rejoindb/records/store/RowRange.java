@@ -1,0 +1,31 @@
+package io.rejoindb.records.store;
+
+import java.util.Arrays;
+
+/** The rows from {@code start}, inclusive, to {@code end}, exclusive. */
+public record RowRange(RowKey start, RowKey end) {
+  /** Returns the range of all keys that start with {@code prefix}, which begins with a family. */
+  public static RowRange ofPrefix(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
+    return new RowRange(new RowKey(prefix), new RowKey(end));
+  }
+
+  /** Returns the part of this range that is at or above {@code key}. */
+  public RowRange startAt(RowKey key) {
+    return key.compareTo(start) > 0 ? new RowRange(key, end) : this;
+  }
+
+  /** Returns the part of this range that is below {@code key}. */
+  public RowRange endBefore(RowKey key) {
+    return key.compareTo(end) < 0 ? new RowRange(start, key) : this;
+  }
+
+  public boolean isEmpty() {
+    return start.compareTo(end) >= 0;
+  }
+}

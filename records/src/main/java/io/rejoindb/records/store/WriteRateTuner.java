@@ -1,0 +1,62 @@
+package io.rejoindb.records.store;
+
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Sizes the memtable to about a second of writes, so that the store is small while it is nearly
+ * idle and flushes large files while it is hot. Confined to the apply thread.
+ */
+final class WriteRateTuner {
+  private static final long MAX_MEMTABLE_BYTES = 64 << 20;
+  private static final int MAX_BACKGROUND_JOB_COUNT = 4;
+  private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final RocksDB database;
+  private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
+  private long windowStartNanos = System.nanoTime();
+  private long windowBytes;
+
+  WriteRateTuner(RocksDB database) {
+    this.database = database;
+  }
+
+  void recordWrite(long length) {
+    windowBytes += length;
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = Math.max(1, nowNanos - windowStartNanos);
+    if (windowBytes < memtableBytes && elapsedNanos < SHRINK_WINDOW_NANOS) {
+      return;
+    }
+    long bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
+    long targetBytes =
+        Math.clamp(
+            Long.highestOneBit(bytesPerSecond),
+            RocksOptions.MIN_MEMTABLE_BYTES,
+            Math.min(MAX_MEMTABLE_BYTES, 4 * memtableBytes));
+    if (targetBytes > memtableBytes
+        || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
+      resizeMemtable(targetBytes);
+    }
+    windowStartNanos = nowNanos;
+    windowBytes = 0;
+  }
+
+  private void resizeMemtable(long targetBytes) {
+    int jobCount =
+        targetBytes == MAX_MEMTABLE_BYTES
+            ? MAX_BACKGROUND_JOB_COUNT
+            : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
+    try {
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setWriteBufferSize(targetBytes).build());
+      database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
+      memtableBytes = targetBytes;
+    } catch (RocksDBException _) {
+      // Only saving the options file can fail. The next write reports a disk that is full or bad.
+    }
+  }
+}
