@@ -1,0 +1,61 @@
+package io.rejoindb.testbed.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.resp.HashSlots;
+import java.util.Arrays;
+
+/**
+ * Names the keys of a run: key index 42 of the key space {@code a} has the tag {@code
+ * {a:0000002a}}.
+ */
+final class KeySpace {
+  private static final byte[] NO_SUFFIX = {};
+  private static final int INDEX_DIGIT_COUNT = 8;
+
+  private final byte[] tagTemplate;
+  private final long keyIdPrefix;
+  private final int keyCount;
+  private final ClusterLayout layout;
+
+  KeySpace(String name, int keyCount, ClusterLayout layout) {
+    tagTemplate = ("{" + name + ":" + "0".repeat(INDEX_DIGIT_COUNT) + "}").getBytes(UTF_8);
+    keyIdPrefix = (long) name.hashCode() << Integer.SIZE;
+    this.keyCount = keyCount;
+    this.layout = layout;
+  }
+
+  int keyCount() {
+    return keyCount;
+  }
+
+  ClusterLayout layout() {
+    return layout;
+  }
+
+  /** Returns the key's number in histories and in its values. The low half is {@code index}. */
+  long getKeyId(int index) {
+    return keyIdPrefix | index;
+  }
+
+  byte[] createKey(int index) {
+    return createKey(index, NO_SUFFIX);
+  }
+
+  byte[] createKey(int index, byte[] suffix) {
+    byte[] key = Arrays.copyOf(tagTemplate, tagTemplate.length + suffix.length);
+    int position = tagTemplate.length - 2;
+    for (int remaining = index; remaining != 0; remaining >>>= 4) {
+      key[position--] = (byte) Character.forDigit(remaining & 0xf, 16);
+    }
+    System.arraycopy(suffix, 0, key, tagTemplate.length, suffix.length);
+    return key;
+  }
+
+  int getGroup(int index) {
+    return layout.groupCount() == 1
+        ? 0
+        : layout.getGroupOfSlot(HashSlots.computeSlot(createKey(index))).value();
+  }
+}

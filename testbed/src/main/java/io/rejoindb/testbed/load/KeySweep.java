@@ -1,0 +1,75 @@
+package io.rejoindb.testbed.load;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one request for each key of a set, and repeats those that fail. */
+final class KeySweep {
+  private final BitSet unsentKeys;
+  private final BitSet failedKeys = new BitSet();
+  private final IntFunction<Request> requestFactory;
+  private final long timeoutNanos;
+  private int nextIndex;
+
+  /** When the first request failed; the timeout runs from then. */
+  private long firstFailureNanos = Long.MAX_VALUE;
+
+  private KeySweep(BitSet keys, IntFunction<Request> requestFactory, Duration timeout) {
+    unsentKeys = (BitSet) keys.clone();
+    this.requestFactory = requestFactory;
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /**
+   * Sweeps {@code keys}, and returns those without an answer.
+   *
+   * @param retryTimeout how long after the first failure to give up
+   */
+  static BitSet run(
+      RequestExecutor executor,
+      int concurrency,
+      BitSet keys,
+      IntFunction<Request> requestFactory,
+      Duration retryTimeout)
+      throws InterruptedException {
+    var sweep = new KeySweep(keys, requestFactory, retryTimeout);
+    do {
+      ClosedLoopDriver.start(executor, concurrency, sweep::createNextRequest, sweep::addFailure)
+          .awaitCompletion();
+    } while (sweep.prepareNextPass());
+    return sweep.unsentKeys;
+  }
+
+  private @Nullable Request createNextRequest() {
+    int keyIndex = takeNextKey();
+    return keyIndex < 0 ? null : requestFactory.apply(keyIndex);
+  }
+
+  private synchronized int takeNextKey() {
+    int keyIndex = isTimedOut() ? -1 : unsentKeys.nextSetBit(nextIndex);
+    if (keyIndex >= 0) {
+      unsentKeys.clear(keyIndex);
+      nextIndex = keyIndex + 1;
+    }
+    return keyIndex;
+  }
+
+  private synchronized void addFailure(Request request) {
+    failedKeys.set(request.keyIndex());
+    firstFailureNanos = Math.min(firstFailureNanos, HistoryClock.getNanos());
+  }
+
+  /** Returns whether there are failed keys, and time to repeat them. */
+  private synchronized boolean prepareNextPass() {
+    unsentKeys.or(failedKeys);
+    failedKeys.clear();
+    nextIndex = 0;
+    return !unsentKeys.isEmpty() && !isTimedOut();
+  }
+
+  private boolean isTimedOut() {
+    return HistoryClock.getNanos() - firstFailureNanos > timeoutNanos;
+  }
+}

@@ -1,0 +1,150 @@
+package io.rejoindb.testbed.load;
+
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link CheckedLoad} sends.
+ *
+ * @param keySpace the prefix of all keys, or null for the workload's default
+ * @param keysPerGroup the number of keys or partitions, divided by the number of groups
+ * @param preload whether to write every key once before the traffic starts
+ * @param warmUp how long the traffic runs, recorded and checked, before it is measured
+ * @param seriesInterval the resolution of the time series
+ */
+public record LoadOptions(
+    WorkloadKind workload,
+    Pacing pacing,
+    @Nullable String keySpace,
+    int keysPerGroup,
+    KeyDistribution distribution,
+    double zipfExponent,
+    ValueSizes valueSizes,
+    boolean preload,
+    Duration warmUp,
+    Duration seriesInterval) {
+
+  public static final int DEFAULT_KEYS_PER_GROUP = 1_000;
+  public static final double DEFAULT_ZIPF_EXPONENT = 0.8;
+
+  private static final Pattern KEY_SPACE = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
+
+  /** The kinds of traffic. */
+  public enum WorkloadKind {
+    /**
+     * Transactions and pages on order and shipment partitions. The default key space is a new one,
+     * because the checker requires partitions to start empty.
+     */
+    ORDERS,
+    /** {@code SET} and {@code GET}. Runs share the default key space, and so preloaded data. */
+    KEY_VALUE
+  }
+
+  public LoadOptions {
+    if (keySpace != null && !KEY_SPACE.matcher(keySpace).matches()) {
+      throw new IllegalArgumentException(
+          "the key space must match %s, but is \"%s\"".formatted(KEY_SPACE, keySpace));
+    }
+    if (keysPerGroup < 1) {
+      throw new IllegalArgumentException("keys per group must be positive, but is " + keysPerGroup);
+    }
+    if (!(zipfExponent > 0 && zipfExponent < 1)) {
+      throw new IllegalArgumentException(
+          "the Zipf exponent must be above 0 and below 1, but is " + zipfExponent);
+    }
+    if (!seriesInterval.isPositive()) {
+      throw new IllegalArgumentException("seriesInterval must be positive: " + seriesInterval);
+    }
+  }
+
+  /** Returns a builder for the order workload at one group's rate, with Zipf-distributed keys. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** See {@link LoadOptions} for the meaning of each option. */
+  public static final class Builder {
+    private WorkloadKind workload = WorkloadKind.ORDERS;
+    private Pacing pacing = Pacing.OpenLoop.createPeakLoad(1);
+    private @Nullable String keySpace;
+    private int keysPerGroup = DEFAULT_KEYS_PER_GROUP;
+    private KeyDistribution distribution = KeyDistribution.ZIPF;
+    private double zipfExponent = DEFAULT_ZIPF_EXPONENT;
+    private ValueSizes valueSizes = ValueSizes.MIXED;
+    private boolean preload;
+    private Duration warmUp = Duration.ZERO;
+    private Duration seriesInterval = Duration.ofSeconds(1);
+
+    private Builder() {}
+
+    public Builder workload(WorkloadKind workload) {
+      this.workload = workload;
+      return this;
+    }
+
+    public Builder pacing(Pacing pacing) {
+      this.pacing = pacing;
+      return this;
+    }
+
+    /** Selects an open loop with these total rates. */
+    public Builder rates(double writesPerSecond, double readsPerSecond) {
+      return pacing(new Pacing.OpenLoop(writesPerSecond, readsPerSecond));
+    }
+
+    public Builder keySpace(@Nullable String keySpace) {
+      this.keySpace = keySpace;
+      return this;
+    }
+
+    public Builder keysPerGroup(int keysPerGroup) {
+      this.keysPerGroup = keysPerGroup;
+      return this;
+    }
+
+    public Builder distribution(KeyDistribution distribution) {
+      this.distribution = distribution;
+      return this;
+    }
+
+    public Builder zipfExponent(double zipfExponent) {
+      this.zipfExponent = zipfExponent;
+      return this;
+    }
+
+    public Builder valueSizes(ValueSizes valueSizes) {
+      this.valueSizes = valueSizes;
+      return this;
+    }
+
+    public Builder preload(boolean preload) {
+      this.preload = preload;
+      return this;
+    }
+
+    public Builder warmUp(Duration warmUp) {
+      this.warmUp = warmUp;
+      return this;
+    }
+
+    public Builder seriesInterval(Duration seriesInterval) {
+      this.seriesInterval = seriesInterval;
+      return this;
+    }
+
+    public LoadOptions build() {
+      return new LoadOptions(
+          workload,
+          pacing,
+          keySpace,
+          keysPerGroup,
+          distribution,
+          zipfExponent,
+          valueSizes,
+          preload,
+          warmUp,
+          seriesInterval);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.rejoindb.testbed.report;
+
+import org.HdrHistogram.Histogram;
+
+/** Latencies in which a failure counts as infinitely slow. Not thread-safe. */
+final class LatencyHistogram {
+  private static final long NANOS_PER_MICRO = 1_000;
+  private static final double MICROS_PER_MILLI = 1_000;
+
+  private final Histogram micros;
+  private long failureCount;
+
+  LatencyHistogram(int significantDigitCount) {
+    micros = new Histogram(significantDigitCount);
+  }
+
+  void recordLatency(long nanos) {
+    micros.recordValue(Math.ceilDiv(Math.max(nanos, 0), NANOS_PER_MICRO));
+  }
+
+  void recordFailure() {
+    failureCount++;
+  }
+
+  void add(LatencyHistogram other) {
+    micros.add(other.micros);
+    failureCount += other.failureCount;
+  }
+
+  LatencySummary summarize() {
+    return new LatencySummary(
+        micros.getTotalCount(),
+        failureCount,
+        getQuantileMillis(500),
+        getQuantileMillis(990),
+        getQuantileMillis(999),
+        getQuantileMillis(1000));
+  }
+
+  /** Returns the nearest-rank quantile, rounded up to its bucket's limit; 0 without samples. */
+  private double getQuantileMillis(int perMille) {
+    long answeredCount = micros.getTotalCount();
+    long rank = Math.ceilDiv((answeredCount + failureCount) * perMille, 1000);
+    if (rank > answeredCount) {
+      return Double.POSITIVE_INFINITY;
+    }
+    // Half a rank less keeps floating-point error from selecting the next sample.
+    return rank == 0
+        ? 0
+        : micros.getValueAtPercentile(100 * (rank - 0.5) / answeredCount) / MICROS_PER_MILLI;
+  }
+}

@@ -1,0 +1,15 @@
+package io.rejoindb.testbed.report;
+
+/** Percentiles over answered and failed requests; one that falls on a failure is infinite. */
+public record LatencySummary(
+    long answeredCount,
+    long failedCount,
+    double p50Millis,
+    double p99Millis,
+    double p999Millis,
+    double maxMillis) {
+
+  public boolean isEmpty() {
+    return answeredCount + failedCount == 0;
+  }
+}

@@ -1,0 +1,224 @@
+package io.rejoindb.testbed.report;
+
+import io.rejoindb.testbed.history.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the measurements of a run from any number of threads, each of which records into its own
+ * histograms. All times are non-negative nanoseconds on one clock.
+ *
+ * <p>A run is a sequence of phases. Latency belongs to the phase in which the request was sent;
+ * throughput belongs to the phase in which it was answered, so a backlog cannot inflate it.
+ */
+public final class LoadRecorder {
+  private final long intervalNanos;
+  private final List<StallTracker> stallTrackers;
+  private final List<Phase> phases = new CopyOnWriteArrayList<>();
+  private final Queue<Statistics.Event> events = new ConcurrentLinkedQueue<>();
+  private final LongAdder answeredWriteCount = new LongAdder();
+  private final LongAdder answeredReadCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+  private final LongAccumulator recentMaxWriteNanos = new LongAccumulator(Math::max, 0);
+  private volatile @Nullable Phase currentPhase;
+
+  /** Creates a recorder that measures nothing until the first phase starts. */
+  public LoadRecorder(int groupCount, Duration seriesInterval) {
+    intervalNanos = seriesInterval.toNanos();
+    stallTrackers = Stream.generate(StallTracker::new).limit(groupCount).toList();
+  }
+
+  /** Ends the current phase, if any, and starts another. */
+  public synchronized void startPhase(String name, long nowNanos) {
+    endPhase(nowNanos);
+    var phase = new Phase(name, nowNanos, phases.isEmpty() ? nowNanos : getOriginNanos());
+    phases.add(phase);
+    currentPhase = phase;
+  }
+
+  /** Ends the current phase. Requests that are sent afterwards are not measured. */
+  public synchronized void endPhase(long nowNanos) {
+    Phase phase = currentPhase;
+    if (phase != null) {
+      currentPhase = null;
+      phase.end(nowNanos);
+    }
+  }
+
+  /** Adds a marker to the time series, unless no phase has started. */
+  public void markEvent(String label, long nowNanos) {
+    if (!phases.isEmpty()) {
+      events.add(new Statistics.Event((nowNanos - getOriginNanos()) / 1e9, label));
+    }
+  }
+
+  /** Records that a request is being sent, and returns the handle for its result. */
+  public PendingRequest recordSend(int group, boolean isWrite, long intendedNanos, long nowNanos) {
+    Phase phase = currentPhase;
+    if (phase != null && nowNanos != intendedNanos) {
+      phase.getThreadSamples().schedulingLag.recordLatency(nowNanos - intendedNanos);
+    }
+    if (isWrite) {
+      stallTrackers.get(group).recordSend(intendedNanos);
+    }
+    return new PendingRequest(phase, group, isWrite, intendedNanos);
+  }
+
+  /** Returns the totals so far, and the slowest write since the previous call. */
+  public Progress getProgress() {
+    return new Progress(
+        answeredWriteCount.sum(),
+        answeredReadCount.sum(),
+        failedCount.sum(),
+        recentMaxWriteNanos.getThenReset() / 1e6);
+  }
+
+  /**
+   * Computes the statistics. The last phase must have ended, and every result must have been
+   * recorded before this call.
+   *
+   * @param nowNanos the end of any stall that no acknowledgement has ended
+   */
+  public synchronized Statistics computeStatistics(long nowNanos) {
+    if (!phases.isEmpty()) {
+      Samples samples = phases.getLast().getThreadSamples();
+      for (int group = 0; group < stallTrackers.size(); group++) {
+        samples
+            .groups
+            .get(group)
+            .recordStall(stallTrackers.get(group).getCurrentStallNanos(nowNanos));
+      }
+    }
+    Samples total = mergeSamples(phases);
+    return new Statistics(
+        summarize("total", phases, total),
+        phases.stream()
+            .map(phase -> summarize(phase.name, List.of(phase), mergeSamples(List.of(phase))))
+            .toList(),
+        IntStream.range(0, total.intervals.size())
+            .mapToObj(index ->
+                new Statistics.Interval(
+                    index * intervalNanos / 1e9,
+                    total.intervals.get(index).writes.summarize(),
+                    total.intervals.get(index).reads.summarize()))
+            .toList(),
+        List.copyOf(events));
+  }
+
+  private long getOriginNanos() {
+    return phases.getFirst().startNanos;
+  }
+
+  private static Samples mergeSamples(List<Phase> phases) {
+    var merged = new Samples();
+    phases.forEach(phase -> phase.allThreadSamples.forEach(merged::add));
+    return merged;
+  }
+
+  private PhaseSummary summarize(String name, List<Phase> phases, Samples samples) {
+    return PhaseSummary.create(
+        name,
+        phases.stream().mapToLong(phase -> phase.durationNanos).sum() / 1e9,
+        phases.stream().mapToLong(phase -> phase.writeCount).sum(),
+        phases.stream().mapToLong(phase -> phase.readCount).sum(),
+        stallTrackers.size(),
+        samples);
+  }
+
+  /** A request that awaits its result. */
+  public final class PendingRequest {
+    private final @Nullable Phase phase;
+    private final int group;
+    private final boolean isWrite;
+    private final long intendedNanos;
+
+    private PendingRequest(@Nullable Phase phase, int group, boolean isWrite, long intendedNanos) {
+      this.phase = phase;
+      this.group = group;
+      this.isWrite = isWrite;
+      this.intendedNanos = intendedNanos;
+    }
+
+    /** Records a final answer, whose {@code outcome} is not a failure. */
+    public void recordAnswer(Outcome outcome, long nowNanos) {
+      long latencyNanos = nowNanos - intendedNanos;
+      long stallNanos = 0;
+      if (isWrite) {
+        stallNanos = stallTrackers.get(group).recordAcknowledgement(nowNanos);
+        recentMaxWriteNanos.accumulate(latencyNanos);
+      }
+      (isWrite ? answeredWriteCount : answeredReadCount).increment();
+      if (phase != null) {
+        Samples samples = phase.getThreadSamples();
+        samples.groups.get(group).getHistogram(isWrite).recordLatency(latencyNanos);
+        samples.groups.get(group).recordStall(stallNanos);
+        getIntervalHistogram(phase, samples).recordLatency(latencyNanos);
+        samples.conditionFailedCount += outcome == Outcome.CONDITION_FAILED ? 1 : 0;
+      }
+    }
+
+    public void recordFailure(String reason) {
+      if (isWrite) {
+        stallTrackers.get(group).recordFailure();
+      }
+      failedCount.increment();
+      if (phase != null) {
+        Samples samples = phase.getThreadSamples();
+        samples.groups.get(group).getHistogram(isWrite).recordFailure();
+        getIntervalHistogram(phase, samples).recordFailure();
+        samples.addFailures(reason, 1);
+      }
+    }
+
+    private LatencyHistogram getIntervalHistogram(Phase phase, Samples samples) {
+      long index = Math.max(intendedNanos - phase.originNanos, 0) / intervalNanos;
+      return samples.intervals.get(Math.toIntExact(index)).getHistogram(isWrite);
+    }
+  }
+
+  private final class Phase {
+    final String name;
+    final long startNanos;
+    final long originNanos;
+    final Queue<Samples> allThreadSamples = new ConcurrentLinkedQueue<>();
+
+    @SuppressWarnings("ThreadLocalUsage") // The samples belong to this phase.
+    private final ThreadLocal<Samples> threadSamples = ThreadLocal.withInitial(this::addSamples);
+
+    private final long initialWriteCount = answeredWriteCount.sum();
+    private final long initialReadCount = answeredReadCount.sum();
+    long durationNanos;
+    long writeCount;
+    long readCount;
+
+    Phase(String name, long startNanos, long originNanos) {
+      this.name = name;
+      this.startNanos = startNanos;
+      this.originNanos = originNanos;
+    }
+
+    Samples getThreadSamples() {
+      return threadSamples.get();
+    }
+
+    void end(long nowNanos) {
+      durationNanos = nowNanos - startNanos;
+      writeCount = answeredWriteCount.sum() - initialWriteCount;
+      readCount = answeredReadCount.sum() - initialReadCount;
+    }
+
+    private Samples addSamples() {
+      var samples = new Samples();
+      allThreadSamples.add(samples);
+      return samples;
+    }
+  }
+}
