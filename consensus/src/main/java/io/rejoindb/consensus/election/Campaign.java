@@ -1,0 +1,133 @@
+package io.rejoindb.consensus.election;
+
+import java.util.function.BooleanSupplier;
+import io.rejoindb.consensus.message.Envelope;
+import java.util.HashSet;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import java.util.Set;
+import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.state.Timers;
+import static java.util.Objects.requireNonNull;
+
+/** Starts elections when no leader is heard, and counts their votes. */
+public final class Campaign {
+  private static final int MAX_BACKOFF_EXPONENT = 4;
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final Standing standing;
+  private final BooleanSupplier isWarm;
+  private final Runnable onElected;
+
+  /** The members that granted a pre-vote for the next term; null while none is requested. */
+  private @Nullable Set<MemberName> preVotes;
+
+  /** The members that voted for this process in the current term; null unless it is a candidate. */
+  private @Nullable Set<MemberName> votes;
+
+  private long retryTime = Timers.LONG_AGO;
+  private int attemptCount;
+
+  public Campaign(ReplicaContext context, ReplicatedLog log, Standing standing, BooleanSupplier isWarm, Runnable onElected) {
+    this.context = context;
+    this.log = log;
+    this.standing = standing;
+    this.isWarm = isWarm;
+    this.onElected = onElected;
+    context.addRoleReset(this::cancel);
+  }
+
+  public void review() {
+    if (context.leaderContact.hasLeader()) {
+      cancel();
+      attemptCount = 0;
+      retryTime = Timers.LONG_AGO;
+    } else if (canCampaign() && context.timers.isDue(Math.max(retryTime, context.leaderContact.getLossTime() + getStagger()))) {
+      postponeBy(drawRetryDelay());
+      attemptCount++;
+      preVotes = new HashSet<>(Set.of(context.getName()));
+      context.broadcast(new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition()));
+    }
+  }
+
+  /** Leaves the candidate that this process supports time to win. */
+  public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
+    // Of two equal candidates that ask each other at once, exactly one goes on.
+    if (request.lastPosition().isAfter(log.getLastPosition()) || candidate.name().compareTo(context.getName()) < 0) { preVotes = null; }
+    postponeBy(request.preVote() ? context.timing.heartbeatInterval() : context.timing.electionTimeout());
+  }
+
+  public void onTimeoutNow(Term term) {
+    if (term.equals(context.getTerm()) && canCampaign()) { startElection("the leader handed over"); }
+  }
+
+  public void onVoteResponse(Peer voter, Envelope envelope, Message.VoteResponse response) {
+    if (!response.granted()) {
+      context.observeTerm(envelope.term());
+      return;
+    }
+    Set<MemberName> granted = response.preVote() ? preVotes : votes;
+    Term expectedTerm = response.preVote() ? context.getTerm().next() : context.getTerm();
+    if (granted == null || !response.term().equals(expectedTerm) || !getMembership().isVoter(voter.name(), envelope.generation())) { return; }
+    granted.add(voter.name());
+    if (!response.preVote()) {
+      countVotes();
+    } else if (isQuorum(granted) && canCampaign() && !context.leaderContact.hasLeader()) {
+      startElection("no leader was heard");
+    }
+  }
+
+  private void startElection(String reason) {
+    context.voteForSelf();
+    context.emitEvent(ReplicaEvent.Kind.ELECTION_STARTED, "term " + context.getTerm() + ": " + reason);
+    postponeBy(2 * drawRetryDelay());
+    Set<MemberName> termVotes = new HashSet<>();
+    votes = termVotes;
+    context.broadcast(new Message.VoteRequest(false, context.getTerm(), log.getLastPosition()));
+    context.writes.runWhenDurable(() -> {
+      termVotes.add(context.getName());
+      countVotes();
+    });
+  }
+
+  private void countVotes() {
+    if (votes != null && votes.contains(context.getName()) && isQuorum(votes) && !context.leaderContact.hasLeader()) {
+      cancel();
+      onElected.run();
+    }
+  }
+
+  private boolean isQuorum(Set<MemberName> granted) { return Quorum.isReached(getMembership(), seat -> granted.contains(seat.name())); }
+
+  private boolean canCampaign() { return standing.isProven() && !context.isLeaving() && !context.isStorageStalled(); }
+
+  /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */
+  private long getStagger() {
+    Membership membership = getMembership();
+    int rank = context.getRank(membership, requireNonNull(membership.findSeat(context.getName())));
+    return (rank + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
+  }
+
+  private long drawRetryDelay() { return context.drawBackoff((context.timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT)); }
+
+  private void postponeBy(long delay) {
+    retryTime = Math.max(retryTime, context.timers.now() + delay);
+    context.timers.scheduleReview(retryTime);
+  }
+
+  private Membership getMembership() { return requireNonNull(log.findLatestMembership()).membership(); }
+
+  private void cancel() {
+    preVotes = null;
+    votes = null;
+  }
+}

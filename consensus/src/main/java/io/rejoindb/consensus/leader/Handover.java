@@ -1,0 +1,80 @@
+package io.rejoindb.consensus.leader;
+
+import java.util.Comparator;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.state.Timers;
+import static java.util.Objects.requireNonNull;
+
+/** Transfers leadership: waits until the target has the whole log, then tells it to campaign. */
+final class Handover {
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final ProgressTable followers;
+  private @Nullable Progress target;
+  private @Nullable Peer failedTarget;
+  private boolean targetTold;
+  private long deadline = Timers.LONG_AGO;
+
+  Handover(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
+    this.context = context;
+    this.log = log;
+    this.followers = followers;
+  }
+
+  boolean isActive() { return target != null; }
+
+  /** Returns whether the leader has served for a while since the last attempt timed out. */
+  boolean isRetryDue() { return !isActive() && context.timers.isDue(deadline + context.timing.electionTimeout()); }
+
+  /** Starts a transfer to {@code name}, or to the best voter if that is null. */
+  RequestResult start(@Nullable MemberName name, String reason) {
+    if (target != null) { return RequestResult.reject("a transfer to " + target.getPeer().name() + " is in progress"); }
+    Optional<Progress> best = followers.listResponsiveVoters().stream()
+        .filter(voter -> !voter.isWitness() && voter.isCaughtUp() && voter.getReport().has(Report.Flag.PROVEN) && (name == null || voter.getPeer().name().equals(name)))
+        .max(Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
+            .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
+            .thenComparing(voter -> getAdmissionNumber(voter)).thenComparing(Progress::getMatchIndex));
+    if (best.isEmpty()) {
+      return RequestResult.reject((name == null ? "no other member is" : name + " is not") + " a proven, caught-up data voter");
+    }
+    target = best.get();
+    targetTold = false;
+    deadline = context.timers.now() + context.timing.electionTimeout();
+    context.timers.requestReview();
+    context.emitEvent(ReplicaEvent.Kind.TRANSFER_STARTED, target.getPeer().name(), reason);
+    return RequestResult.accept("transferring leadership to " + target.getPeer().name());
+  }
+
+  /** In a rolling restart, the members with the highest generation number have had their turn. */
+  private long getAdmissionNumber(Progress voter) {
+    Seat seat = requireNonNull(followers.getMembership().findSeat(voter.getPeer().name()));
+    return requireNonNull(seat.generation()).number();
+  }
+
+  void review() {
+    if (target != null && context.timers.isDue(deadline)) {
+      context.emitEvent(ReplicaEvent.Kind.TRANSFER_TIMED_OUT, target.getPeer().name(), "it did not take over within the election timeout");
+      failedTarget = target.getPeer();
+      target = null;
+    }
+  }
+
+  void flush() {
+    if (target != null && !targetTold && target.getMatchIndex().equals(log.getLastIndex())) {
+      targetTold = true;
+      context.send(target.getPeer(), new Message.TimeoutNow());
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.rejoindb.consensus.leader;
+
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.membership.MembershipPlanner;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.reads.ReadRounds;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.replication.Replicator;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.replication.WitnessReplicator;
+
+/** One term of leadership, won by an election or by a recovery. */
+final class Leader {
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final Term term;
+  private final LogIndex firstIndex;
+  private final long startTime;
+  private final ProgressTable followers;
+  private final Replicator replicator;
+  private final WitnessReplicator witnessReplicator;
+  private final MembershipPlanner planner;
+  private final ReadRounds reads;
+  private final Handover handover;
+
+  /** Starts the term, whose first entry is the last one in {@code log}. */
+  Leader(ReplicaContext context, ReplicatedLog log) {
+    this.context = context;
+    this.log = log;
+    this.term = context.getTerm();
+    this.firstIndex = log.getLastIndex();
+    this.startTime = context.timers.now();
+    this.followers = new ProgressTable(context, log);
+    this.replicator = new Replicator(context, log, followers);
+    this.witnessReplicator = new WitnessReplicator(context, log, followers);
+    this.planner = new MembershipPlanner(context, log, followers);
+    this.reads = new ReadRounds(context, followers);
+    this.handover = new Handover(context, log, followers);
+  }
+
+  Term getTerm() { return term; }
+  ProgressTable getFollowers() { return followers; }
+  MembershipPlanner getPlanner() { return planner; }
+  ReadRounds getReads() { return reads; }
+  Handover getHandover() { return handover; }
+
+  /** Returns whether an entry of this term has committed, and with it all earlier ones. */
+  boolean hasCommitted() { return log.getCommitIndex().isAtLeast(firstIndex); }
+
+  void onAppendResponse(Peer peer, GenerationId generation, Message.AppendResponse response) {
+    Progress progress = followers.findProgress(peer);
+    if (progress != null) {
+      boolean settled = progress.isResponsive() && followers.getRole(progress) == Role.VOTER && hasCommitted();
+      replicator.onResponse(progress, generation, response);
+      if (!settled) { context.timers.requestReview(); }
+    }
+  }
+
+  void advanceCommitIndex() {
+    LogIndex agreedIndex = new LogIndex(Quorum.findAgreedValue(followers.getMembership(), followers::getMatchValue));
+    if (agreedIndex.isAtLeast(firstIndex) && agreedIndex.isAfter(log.getCommitIndex())) {
+      if (!hasCommitted() || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {
+        // Followers become proven by learning of this commit, so it does not wait for a heartbeat.
+        followers.getAll().forEach(Progress::requestMessage);
+        context.timers.requestReview();
+      }
+      log.commitTo(agreedIndex);
+    }
+  }
+
+  /** Returns false if the leader has lost its quorum and must step down. */
+  boolean review() {
+    followers.review();
+    if (!hasLiveQuorum() && context.timers.isDue(startTime + context.timing.electionTimeout())) { return false; }
+    replicator.review();
+    reads.review();
+    handover.review();
+    String handoverReason = findHandoverReason();
+    if (handoverReason != null && handover.isRetryDue()) { handover.start(null, handoverReason); }
+    if (!handover.isActive() && isMembershipSettled()) { planner.proposeChange(); }
+    return true;
+  }
+
+  /** Sends what the pass has caused, and returns up to where the entries have been sent. */
+  LogIndex flush() {
+    reads.flush();
+    witnessReplicator.flush();
+    LogIndex sentIndex = replicator.flush();
+    handover.flush();
+    return sentIndex;
+  }
+
+  void close() {
+    replicator.close();
+    reads.rejectAll();
+  }
+
+  private @Nullable String findHandoverReason() {
+    if (context.isLeaving()) { return "the leader is shutting down"; }
+    if (context.isStorageStalled()) { return "the leader's volume is stalled"; }
+    return planner.isOwnSeatClaimed() ? "the leader's own seat is due to change hands" : null;
+  }
+
+  /**
+   * Returns whether the next membership may be proposed. Placeholders count as having acknowledged a
+   * recovery's membership for this purpose alone: they never advance the commit index.
+   */
+  private boolean isMembershipSettled() {
+    LogIndex index = followers.getLatestMembership().index();
+    if (isRecoveryUncommitted()) {
+      return Quorum.isReached(followers.getMembership(), seat -> seat.isPlaceholder() || followers.getMatchValue(seat) >= index.value() || isWitnessBehindPlaceholder(seat));
+    }
+    return hasCommitted() && log.getCommitIndex().isAtLeast(index);
+  }
+
+  /** A witness is sent no position while placeholders leave too few data voters to hold one. */
+  private boolean isWitnessBehindPlaceholder(Seat seat) {
+    Membership membership = followers.getMembership();
+    return seat.isWitness() && followers.isResponsive(seat) && membership.countSeats(Seat::isPlaceholder) > 0
+        && membership.countSeats(other -> !other.isWitness() && other.isVoter() && !other.vacant()) < Quorum.getDataMajority(membership);
+  }
+
+  private boolean isRecoveryUncommitted() { return followers.getLatestMembership().index().equals(firstIndex) && !hasCommitted(); }
+
+  private boolean hasLiveQuorum() {
+    Membership membership = followers.getMembership();
+    if (isRecoveryUncommitted()) {
+      return Quorum.isReached(membership, seat -> seat.isPlaceholder() || followers.isAlive(seat)) && membership.countSeats(followers::isAlive) >= Quorum.getSize(membership);
+    }
+    return Quorum.isReached(membership, followers::isAlive);
+  }
+}

@@ -1,0 +1,98 @@
+package io.rejoindb.consensus.member;
+
+import io.rejoindb.consensus.rejoin.Announcer;
+import io.rejoindb.consensus.election.Campaign;
+import io.rejoindb.consensus.recovery.Coordinator;
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.replication.Follower;
+import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.leader.Leadership;
+import io.rejoindb.consensus.log.LogApplier;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.recovery.LossDeclarations;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.bootstrap.PlanActivation;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.Report;
+import java.util.Set;
+import io.rejoindb.consensus.rejoin.Standing;
+
+/** A member that stores the log, and so can lead and coordinate. */
+public final class DataMember implements MemberBehavior {
+  /** The state machine gets this many storage timeouts, since it also waits for its compactions. */
+  private static final int APPLY_TIMEOUT_FACTOR = 5;
+
+  public final ReplicatedLog log;
+  public final LogApplier applier;
+  public final Leadership leadership;
+  public final Coordinator coordinator;
+  public final PlanActivation activation;
+  public final LossDeclarations declarations;
+
+  private final ReplicaContext context;
+  private final Standing standing;
+  private final Follower follower;
+  private final ImageFetcher imageFetcher;
+  private final Campaign campaign;
+
+  DataMember(ReplicaContext context, ReplicatedLog log, Standing standing, Announcer announcer) {
+    this.context = context;
+    this.log = log;
+    this.standing = standing;
+    applier = new LogApplier(context, log, log.getCommitIndex());
+    leadership = new Leadership(context, log, standing);
+    follower = new Follower(context, log);
+    imageFetcher = new ImageFetcher(context, log, applier);
+    campaign = new Campaign(context, log, standing, this::isWarm, leadership::startAfterElection);
+    coordinator = new Coordinator(context, log, standing, announcer, imageFetcher, leadership::startAfterRecovery);
+    activation = new PlanActivation(context, log);
+    declarations = new LossDeclarations(context, log);
+  }
+
+  @Override public void onMessage(Peer sender, Envelope envelope) {
+    switch (envelope.message()) {
+      case Message.Append append -> follower.onAppend(sender, envelope.term(), append);
+      case Message.AppendResponse response -> leadership.onAppendResponse(sender, envelope, response);
+      case Message.VoteResponse response -> campaign.onVoteResponse(sender, envelope, response);
+      case Message.TimeoutNow _ -> campaign.onTimeoutNow(envelope.term());
+      case Message.SnapshotOffer offer -> imageFetcher.onSnapshotOffer(sender, offer);
+      case Message.Promise promise -> coordinator.onPromise(sender, envelope.term(), promise);
+      default -> {}
+    }
+  }
+
+  @Override public void onReport(Report report) { activation.onReport(report); }
+
+  @Override public void onVoteGranted(Peer candidate, Message.VoteRequest request) { campaign.onVoteGranted(candidate, request); }
+
+  @Override public void advanceCommitIndex() { leadership.advanceCommitIndex(); }
+
+  @Override public void review() {
+    activation.completeActivation();
+    log.pruneMemberships();
+    declarations.review();
+    campaign.review();
+    coordinator.review();
+    leadership.review();
+  }
+
+  @Override public void flush() {
+    follower.flush();
+    LogIndex sentIndex = leadership.flush();
+    applier.flush();
+    log.evictEntries(sentIndex.min(applier.getSubmittedIndex()));
+  }
+
+  @Override public void addFlags(Set<Report.Flag> flags) {
+    if (leadership.isLeading()) { flags.add(Report.Flag.LEADING); }
+    if (coordinator.isPreparing()) { flags.add(Report.Flag.PREPARING); }
+    if (standing.isMatching() && !context.isLeaving() && !context.isStorageStalled()) { flags.add(Report.Flag.CAN_COORDINATE); }
+    if (isWarm()) { flags.add(Report.Flag.WARM); }
+  }
+
+  boolean isApplyStalled() { return context.timers.isDue(applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * context.timing.storageTimeout()); }
+
+  private boolean isWarm() { return context.timers.now() >= context.timing.warmUpTime() && !applier.isLagging(); }
+}

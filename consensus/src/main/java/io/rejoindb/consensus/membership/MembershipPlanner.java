@@ -1,0 +1,111 @@
+package io.rejoindb.consensus.membership;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+
+/** Decides the leader's next membership entry: promotions first, then admissions and removals. */
+public final class MembershipPlanner {
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final ProgressTable followers;
+  private final Admission admission;
+  private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
+  private final Map<MemberName, MemberName> replacements = new HashMap<>();
+
+  public MembershipPlanner(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
+    this.context = context;
+    this.log = log;
+    this.followers = followers;
+    this.admission = new Admission(context, followers);
+  }
+
+  /** Appends the next membership if one is due. The previous one must be settled. */
+  public void proposeChange() {
+    List<Seat> seats = followers.getMembership().seats();
+    MembershipChange change = new MembershipChange(followers);
+    for (Seat seat : seats) {
+      if (followers.isResponsive(seat) || !lastResponsiveTimes.containsKey(seat.name())) { lastResponsiveTimes.put(seat.name(), context.timers.now()); }
+      if (isPromotable(seat)) { change.addStep(seat, seat.withRole(Role.VOTER), ReplicaEvent.Kind.PROMOTED, "caught up"); }
+    }
+    for (Seat seat : seats) {
+      if (!followers.isSelf(seat) && !change.hasMoved(seat) && !replacements.containsKey(seat.name())) { admission.admitNewcomer(change, seat); }
+      if (!followers.isSelf(seat) && !change.hasMoved(seat)) { planRemoval(change, seat); }
+    }
+    if (change.isProposable()) {
+      log.append(List.of(new MembershipEntry(log.getNextPosition(), change.getMembership())));
+      change.getEvents().forEach(context.ports.listener()::onEvent);
+    }
+  }
+
+  /** Returns whether the leader's own seat is due to change hands, which another leader must do. */
+  public boolean isOwnSeatClaimed() {
+    Seat seat = followers.getMembership().findSeat(context.getName());
+    return seat != null && (replacements.containsKey(seat.name()) || admission.findNewcomer(seat) != null);
+  }
+
+  public RequestResult replaceMember(MemberName oldName, MemberName newName) {
+    Membership membership = followers.getMembership();
+    if (membership.findSeat(oldName) == null) {
+      return membership.findSeat(newName) != null ? RequestResult.accept(newName + " has a seat and " + oldName + " has none") : RequestResult.reject(oldName + " is not a member of the group");
+    }
+    if (membership.findSeat(newName) != null || (replacements.containsValue(newName) && !newName.equals(replacements.get(oldName)))) {
+      return RequestResult.reject(newName + " is a member of the group already");
+    }
+    replacements.put(oldName, newName);
+    context.timers.requestReview();
+    return RequestResult.accept("replacing " + oldName + " by " + newName);
+  }
+
+  private boolean isPromotable(Seat seat) {
+    if (seat.role() != Role.LEARNER || replacements.containsKey(seat.name())) { return false; }
+    Progress holder = followers.findHolder(seat);
+    return followers.isSelf(seat) || (holder != null && holder.isResponsive() && holder.isCaughtUp() && (seat.isWitness() || holder.getMatchIndex().isAtLeast(followers.getLatestMembership().index())));
+  }
+
+  private void planRemoval(MembershipChange change, Seat seat) {
+    MemberName replacement = replacements.get(seat.name());
+    if (seat.isAbsent()) {
+      if (replacement != null && change.tryStep(seat, Seat.createAbsent(replacement, seat.kind()), 0, ReplicaEvent.Kind.MEMBER_REPLACED, "an administrator replaced it")) {
+        replacements.remove(seat.name());
+      }
+    } else if (replacement != null) {
+      stepDown(change, seat, 0, "an administrator is replacing it");
+    } else if (seat.isPlaceholder()) {
+      stepDown(change, seat, 0, "the seat was a placeholder");
+    } else if (!followers.isResponsive(seat)) {
+      planRemovalOfUnresponsive(change, seat);
+    }
+  }
+
+  private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
+    long silentTime = context.timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
+    if (silentTime >= context.timing.absenceTimeout()) {
+      stepDown(change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
+    } else if (context.state.getCurrent().declarations().stream().anyMatch(declaration -> declaration.appliesTo(seat))) {
+      stepDown(change, seat, 0, "declared lost");
+    } else if (!seat.isWitness() && (seat.vacant() || context.peers.isGone(seat))) {
+      stepDown(change, seat, 1, "its process is gone");
+    }
+  }
+
+  private static void stepDown(MembershipChange change, Seat seat, int spareVoterCount, String reason) {
+    if (seat.isVoter()) {
+      change.tryStep(seat, seat.withRole(Role.LEARNER), spareVoterCount, ReplicaEvent.Kind.DEMOTED, reason);
+    } else {
+      change.tryStep(seat, seat.withRole(Role.ABSENT), spareVoterCount, ReplicaEvent.Kind.MARKED_ABSENT, reason);
+    }
+  }
+}

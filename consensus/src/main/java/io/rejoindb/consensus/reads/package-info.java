@@ -1,0 +1,2 @@
+/** Linearizable reads without clocks. */
+package io.rejoindb.consensus.reads;

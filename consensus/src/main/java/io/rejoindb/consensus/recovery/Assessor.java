@@ -1,0 +1,77 @@
+package io.rejoindb.consensus.recovery;
+
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.replication.ImageFetcher;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.model.Watermark;
+
+/** Decides from the current reports whether this process may start a Prepare. */
+final class Assessor {
+  private final ReplicaContext context;
+  private final Standing standing;
+  private final ImageFetcher imageFetcher;
+  private final Precedence precedence;
+  private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+
+  Assessor(ReplicaContext context, Standing standing, ImageFetcher imageFetcher) {
+    this.context = context;
+    this.standing = standing;
+    this.imageFetcher = imageFetcher;
+    this.precedence = new Precedence(context);
+  }
+
+  void onLeaderHeard() { precedence.reset(); }
+
+  void addWatermark(Watermark watermark) {
+    watermarks.merge(watermark.historyId(), watermark, (known, added) -> added.position().isAfter(known.position()) ? added : known);
+  }
+
+  /** Returns why this process does not prepare now, or null. It may start a log copy or fence zombies. */
+  @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
+    RecoveryObstacle obstacle = precedence.findCompetitor(evidence);
+    if (obstacle == null) { obstacle = standing.isMatching() ? findCoordinatorObstacle(evidence) : explainNonMatching(evidence); }
+    if (obstacle != null) {
+      precedence.markBlocked();
+      return obstacle;
+    }
+    return precedence.findPreferredEqual(evidence);
+  }
+
+  private @Nullable RecoveryObstacle findCoordinatorObstacle(Evidence evidence) {
+    Optional<PeerTable.PeerReport> better = evidence.findBetterLog();
+    if (better.isPresent()) {
+      imageFetcher.copyLog(better.get().peer());
+      return new RecoveryObstacle(RecoveryObstacle.Kind.IN_PROGRESS, List.of(better.get().name()), "copying the more up-to-date log of " + better.get().peer());
+    }
+    for (PeerTable.PeerReport other : evidence.getAll()) {
+      if (evidence.isSuperseded(other)) {
+        context.send(other.peer(), new Message.Supersession(evidence.getLatest(), false, evidence.getOwn().report().lastPosition()));
+      }
+    }
+    boolean mayUseWitness = context.timers.isDue(context.leaderContact.getLossTime() + context.timing.witnessDelay());
+    RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
+    for (Watermark watermark : watermarks.values()) {
+      if (obstacle == null) { obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark); }
+    }
+    return obstacle;
+  }
+
+  private static RecoveryObstacle explainNonMatching(Evidence evidence) {
+    List<MemberName> coordinators = evidence.getAll().stream().filter(other -> other.report().has(Report.Flag.CAN_COORDINATE)).map(PeerTable.PeerReport::name).toList();
+    String detail = "this volume does not match the membership at " + evidence.getLatest().position();
+    return coordinators.isEmpty()
+        ? new RecoveryObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES, evidence.listMembers(seat -> !seat.isWitness()), detail + ", and no matching volume has reported")
+        : new RecoveryObstacle(RecoveryObstacle.Kind.YIELDING, coordinators, detail);
+  }
+}

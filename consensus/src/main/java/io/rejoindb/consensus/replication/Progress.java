@@ -1,0 +1,154 @@
+package io.rejoindb.consensus.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.rejoindb.consensus.model.GenerationId;
+import java.util.List;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.state.Timers;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+/** A leader's knowledge of one connected process, in one term. */
+public final class Progress {
+  private static final int MAX_IN_FLIGHT_BYTE_COUNT = 8 << 20;
+  private static final int MAX_IN_FLIGHT_APPEND_COUNT = 512;
+
+  private record InFlightAppend(LogIndex lastIndex, long byteCount) {}
+
+  private final ReplicaContext context;
+  private final Peer peer;
+  private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+  private Report report;
+
+  /** The generation that the process answers with in this term; null until it has answered. */
+  private @Nullable GenerationId generation;
+
+  private long lastResponseTime;
+  private LogIndex matchIndex = LogIndex.ZERO;
+  private LogIndex commitIndex = LogIndex.ZERO;
+  private LogIndex nextIndex;
+  private long inFlightByteCount;
+  private long requestedReadRound;
+  private long confirmedReadRound;
+
+  /** While probing, the leader sends no entries: it is looking for the end of the common prefix. */
+  private boolean probing = true;
+
+  private boolean needsSnapshot;
+  private boolean reading;
+  private boolean messageDue = true;
+  private LogIndex catchUpTarget = LogIndex.ZERO;
+  private long catchUpStartTime = Timers.LONG_AGO;
+  private boolean caughtUp;
+
+  Progress(ReplicaContext context, Peer peer, Report report, LogIndex lastIndex) {
+    this.context = context;
+    this.peer = peer;
+    this.report = report;
+    this.nextIndex = lastIndex.next();
+    this.lastResponseTime = context.timers.now();
+    startCatchUpRound(lastIndex);
+  }
+
+  public Peer getPeer() { return peer; }
+  public Report getReport() { return report; }
+  public @Nullable GenerationId getGeneration() { return generation; }
+  public LogIndex getMatchIndex() { return matchIndex; }
+  public long getConfirmedReadRound() { return confirmedReadRound; }
+  public boolean isWitness() { return report.kind() == MemberKind.WITNESS; }
+
+  /** Returns whether the process has answered with exactly the generation that {@code seat} names. */
+  public boolean holds(Seat seat) { return generation != null && peer.name().equals(seat.name()) && seat.isHeldBy(generation); }
+
+  /** Returns whether the process has answered, or was first asked, within the election timeout. */
+  public boolean isAlive() { return context.timers.now() - lastResponseTime < context.timing.electionTimeout(); }
+
+  /** Returns whether the leader can expect the process to store and acknowledge entries. */
+  public boolean isResponsive() { return generation != null && isAlive() && !report.has(Report.Flag.LEAVING) && !report.has(Report.Flag.STALLED); }
+
+  /** Returns whether the process trails the leader by less than an election timeout. */
+  public boolean isCaughtUp() { return isWitness() || (caughtUp && !context.timers.isDue(catchUpStartTime + context.timing.electionTimeout())); }
+
+  /** Makes the next message carry {@code round}, and has one sent in this pass. */
+  public void requestReadRound(long round) {
+    if (round > requestedReadRound) {
+      requestedReadRound = round;
+      messageDue = true;
+    }
+  }
+
+  /** Has a message sent in this pass even if there are no entries for it. */
+  public void requestMessage() { messageDue = true; }
+
+  void setReport(Report latest) { report = latest; }
+  LogIndex getNextIndex() { return nextIndex; }
+  LogIndex getCommitIndex() { return commitIndex; }
+  long getRequestedReadRound() { return requestedReadRound; }
+  long getLastResponseTime() { return lastResponseTime; }
+  boolean isProbing() { return probing; }
+  boolean needsSnapshot() { return needsSnapshot; }
+  void setReading(boolean readPending) { reading = readPending; }
+
+  boolean takeMessageDue() {
+    boolean due = messageDue;
+    messageDue = false;
+    return due;
+  }
+
+  boolean canSendEntries() { return !probing && !reading && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT; }
+
+  void recordSent(List<LogEntry> entries) {
+    long byteCount = 0;
+    for (LogEntry entry : entries) { byteCount += entry.estimateByteCount(); }
+    inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount));
+    inFlightByteCount += byteCount;
+    nextIndex = entries.getLast().index().next();
+    messageDue = false;
+  }
+
+  void recordResponse(GenerationId responseGeneration, Message.AppendResponse response, LogIndex lastIndex) {
+    checkInvariant(generation == null || generation.equals(responseGeneration), "a process has one generation in a term", peer);
+    generation = responseGeneration;
+    lastResponseTime = context.timers.now();
+    confirmedReadRound = Math.max(confirmedReadRound, response.readRound());
+    commitIndex = commitIndex.max(response.commitIndex());
+    matchIndex = matchIndex.max(response.matchIndex().min(lastIndex));
+    nextIndex = nextIndex.max(matchIndex.next());
+    while (!inFlightAppends.isEmpty() && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
+      inFlightByteCount -= inFlightAppends.removeFirst().byteCount();
+    }
+    if (matchIndex.isAtLeast(catchUpTarget)) {
+      caughtUp = matchIndex.equals(lastIndex) || context.timers.now() - catchUpStartTime < context.timing.electionTimeout();
+      startCatchUpRound(lastIndex);
+    }
+  }
+
+  private void startCatchUpRound(LogIndex lastIndex) {
+    catchUpTarget = lastIndex;
+    catchUpStartTime = context.timers.now();
+  }
+
+  void startStreaming() {
+    probing = false;
+    needsSnapshot = false;
+  }
+
+  /** Asks next whether the process holds {@code previousIndex}. A repeat waits for the heartbeat. */
+  void startProbing(LogIndex previousIndex, boolean snapshotNeeded) {
+    LogIndex newNextIndex = previousIndex.max(matchIndex).next();
+    messageDue |= !probing || !newNextIndex.equals(nextIndex);
+    nextIndex = newNextIndex;
+    probing = true;
+    needsSnapshot = snapshotNeeded;
+    inFlightAppends.clear();
+    inFlightByteCount = 0;
+  }
+}

@@ -1,0 +1,62 @@
+package io.rejoindb.consensus.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.state.Timers;
+
+/** Gives each proposal its outcome, also after this process has stopped leading. */
+public final class ProposalTracker {
+  /** How many election timeouts a former leader waits to learn an outcome. */
+  private static final int OUTCOME_TIMEOUT = 4;
+
+  private record Proposal(LogPosition position, ProposalCallback callback) {}
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private Term endedTerm = Term.ZERO;
+  private long outcomeDeadline = Timers.NEVER;
+
+  public ProposalTracker(ReplicaContext context, ReplicatedLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  public void add(LogPosition position, ProposalCallback callback) { proposals.addLast(new Proposal(position, callback)); }
+
+  public void onLeadershipEnded(Term term) {
+    endedTerm = term;
+    outcomeDeadline = context.timers.now() + OUTCOME_TIMEOUT * context.timing.electionTimeout();
+  }
+
+  public void flush() {
+    while (!proposals.isEmpty()) {
+      LogPosition position = proposals.getFirst().position();
+      if (log.getCommitIndex().isAtLeast(position.index())) {
+        completeCommittedIndex(proposals.removeFirst());
+      } else if (log.getCommitPosition().term().isAfter(position.term())) {
+        proposals.removeFirst().callback().onNotApplied();
+      } else if (context.isStopped() || (!position.term().isAfter(endedTerm) && context.timers.isDue(outcomeDeadline))) {
+        proposals.removeFirst().callback().onOutcomeUnknown();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void completeCommittedIndex(Proposal proposal) {
+    LogPosition committed = log.findPosition(proposal.position().index());
+    if (committed == null) {
+      proposal.callback().onOutcomeUnknown();
+    } else if (committed.equals(proposal.position())) {
+      proposal.callback().onCommitted(committed);
+    } else {
+      proposal.callback().onNotApplied();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.rejoindb.consensus.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.rejoindb.consensus.model.Generation;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import java.util.Set;
+import io.rejoindb.consensus.model.Timing;
+
+/** The connected processes of the group with their latest reports, and who is known to be gone. */
+public final class PeerTable {
+  /** A process with its latest report. */
+  public record PeerReport(Peer peer, Report report) {
+    public MemberName name() { return peer.name(); }
+  }
+
+  private static final class Connection {
+    long lastHeardTime;
+    long announcementSequence;
+    long answeredProbeNumber;
+    @Nullable Report report;
+  }
+
+  /** How many election timeouts a silent process still counts as reporting. */
+  private static final int REPORT_LIFETIME = 8;
+
+  private final Timers timers;
+  private final Timing timing;
+  private final Map<Peer, Connection> connections = new LinkedHashMap<>();
+  private final Map<MemberName, Generation> goneGenerations = new HashMap<>();
+
+  PeerTable(Timers timers, Timing timing) {
+    this.timers = timers;
+    this.timing = timing;
+  }
+
+  public void addPeer(Peer peer) { connections.computeIfAbsent(peer, _ -> new Connection()).lastHeardTime = timers.now(); }
+
+  public void removePeer(Peer peer) { connections.remove(peer); }
+
+  /** Notes a message from {@code peer}, and returns whether it is connected. */
+  public boolean recordContact(Peer peer) {
+    Connection connection = connections.get(peer);
+    if (connection != null) { connection.lastHeardTime = timers.now(); }
+    return connection != null;
+  }
+
+  /** Stores the announcement, and returns false if a later one has arrived already. */
+  public boolean recordAnnouncement(Peer peer, Message.Announcement announcement) {
+    Connection connection = connections.get(peer);
+    if (connection == null) { return false; }
+    connection.answeredProbeNumber = Math.max(connection.answeredProbeNumber, announcement.probeNumber());
+    if (announcement.sequence() <= connection.announcementSequence) { return false; }
+    connection.announcementSequence = announcement.sequence();
+    connection.report = announcement.report();
+    return true;
+  }
+
+  public boolean hasAnswered(Peer peer, long probeNumber) {
+    Connection connection = connections.get(peer);
+    return connection != null && connection.answeredProbeNumber >= probeNumber;
+  }
+
+  public Set<Peer> getConnectedPeers() { return Collections.unmodifiableSet(connections.keySet()); }
+
+  public @Nullable Report findReport(Peer peer) {
+    Connection connection = connections.get(peer);
+    return connection == null ? null : connection.report;
+  }
+
+  /** Returns the reports of the processes heard from recently, donors included. */
+  public List<PeerReport> listRecentReports() {
+    long oldestTime = timers.now() - REPORT_LIFETIME * timing.electionTimeout();
+    List<PeerReport> reports = new ArrayList<>();
+    connections.forEach((peer, connection) -> {
+      if (connection.report != null && connection.lastHeardTime > oldestTime) {
+        reports.add(new PeerReport(peer, connection.report));
+      }
+    });
+    return reports;
+  }
+
+  /** Notes that the process in {@code seat} announced its shutdown or refuses connections. */
+  public void markGone(Seat seat) {
+    if (seat.generation() != null) { goneGenerations.put(seat.name(), seat.generation()); }
+  }
+
+  public void clearGone(Seat seat) { goneGenerations.remove(seat.name()); }
+
+  public boolean isGone(Seat seat) { return seat.generation() != null && seat.generation().equals(goneGenerations.get(seat.name())); }
+}

@@ -1,0 +1,74 @@
+package io.rejoindb.consensus.state;
+
+import io.rejoindb.consensus.model.Timing;
+
+/**
+ * The core's time, and when it next has work.
+ *
+ * <p>Every pass moves data. Decisions that are not on the request path (elections, membership,
+ * recovery) are made in a <em>review</em>, which runs when an event requests it or a deadline passes.
+ */
+public final class Timers {
+  /** A time from which every timeout has expired. */
+  public static final long LONG_AGO = Long.MIN_VALUE / 4;
+
+  public static final long NEVER = Long.MAX_VALUE / 4;
+
+  private final long stallThreshold;
+  private final long maxReviewInterval;
+  private long hostTime;
+  private long now;
+  private long reviewDeadline;
+  private long passDeadline = NEVER;
+
+  Timers(Timing timing, long hostTime) {
+    this.stallThreshold = timing.electionTimeout();
+    this.maxReviewInterval = timing.electionTimeout() / 3;
+    this.hostTime = hostTime;
+  }
+
+  /**
+   * Advances to {@code newHostTime}, and returns whether the process was stalled. A stall does not
+   * count as elapsed time: the silence of peers during it says nothing about them.
+   */
+  public boolean advanceTo(long newHostTime) {
+    long elapsed = Math.max(0, newHostTime - hostTime);
+    hostTime = newHostTime;
+    boolean stalled = elapsed > stallThreshold;
+    now += stalled ? 0 : elapsed;
+    return stalled;
+  }
+
+  /** Returns the nanoseconds for which the core has run. */
+  public long now() { return now; }
+
+  /** Returns whether {@code deadline} has passed. If not, schedules a review for it. */
+  public boolean isDue(long deadline) {
+    if (now >= deadline) { return true; }
+    scheduleReview(deadline);
+    return false;
+  }
+
+  public void scheduleReview(long deadline) { reviewDeadline = Math.min(reviewDeadline, deadline); }
+
+  public void requestReview() { scheduleReview(now); }
+
+  /** Like {@link #isDue} for the request path: schedules only a pass, and only the next one. */
+  public boolean isPassDue(long deadline) {
+    if (now >= deadline) { return true; }
+    passDeadline = Math.min(passDeadline, deadline);
+    return false;
+  }
+
+  public boolean isReviewDue() { return now >= reviewDeadline; }
+
+  /** Forgets all deadlines. The review that follows schedules those that still apply. */
+  public void beginReview() { reviewDeadline = now + maxReviewInterval; }
+
+  /** Ends a pass, and returns the host time of the next one. */
+  public long takeHostDeadline() {
+    long deadline = Math.min(reviewDeadline, passDeadline);
+    passDeadline = NEVER;
+    return hostTime + Math.max(0, deadline - now);
+  }
+}

@@ -1,0 +1,43 @@
+package io.rejoindb.consensus.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.Deque;
+import java.util.List;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+/** Tracks the ordered writes to the volume, so that a reply can wait for those before it. */
+public final class WriteTracker {
+  private record PendingWrite(long submitTime, List<Runnable> waiters) {}
+
+  private final Timers timers;
+  private final BooleanSupplier isStopped;
+  private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+  WriteTracker(Timers timers, BooleanSupplier isStopped) {
+    this.timers = timers;
+    this.isStopped = isStopped;
+  }
+
+  /** Registers a write, and returns the callback to give to the storage with it. */
+  public Runnable trackWrite(Runnable onDurable) {
+    PendingWrite write = new PendingWrite(timers.now(), new ArrayList<>());
+    write.waiters().add(onDurable);
+    pendingWrites.addLast(write);
+    return () -> {
+      checkInvariant(write.equals(pendingWrites.pollFirst()), "writes complete in order", write);
+      for (Runnable waiter : write.waiters()) {
+        if (!isStopped.getAsBoolean()) { waiter.run(); }
+      }
+    };
+  }
+
+  /** Runs {@code action} once every write submitted so far is durable. */
+  public void runWhenDurable(Runnable action) {
+    if (pendingWrites.isEmpty()) { action.run(); } else { pendingWrites.getLast().waiters().add(action); }
+  }
+
+  /** Returns when the oldest pending write was submitted, or {@link Timers#NEVER}. */
+  public long getOldestSubmitTime() { return pendingWrites.isEmpty() ? Timers.NEVER : pendingWrites.getFirst().submitTime(); }
+}

@@ -1,0 +1,2 @@
+/** The state that the parts of one core share. */
+package io.rejoindb.consensus.state;
