@@ -1,35 +1,35 @@
 package io.rejoindb.consensus;
 
-import io.rejoindb.consensus.member.DataMember;
-import java.util.function.Function;
-import java.util.List;
-import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.member.Member;
-import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.member.MessageRouter;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.model.Report;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.member.DataMember;
+import io.rejoindb.consensus.member.Member;
+import io.rejoindb.consensus.member.MessageRouter;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
  * cause is batched. A pass is also due at the deadline that the last {@code flush} returned.
  */
 public final class Replica {
-private final ReplicaContext context;
-private final Member member;
-private final MessageRouter router;
+  private final ReplicaContext context;
+  private final Member member;
+  private final MessageRouter router;
 
   /**
    * Creates a core.
@@ -59,77 +59,144 @@ private final MessageRouter router;
       LogSummary log,
       Timing timing,
       Ports ports,
-      long nowNanos) {context = new ReplicaContext(identity, state, timing, ports, nowNanos); member = new Member(context, log); router = new MessageRouter(context, member);}
+      long nowNanos) {
+    context = new ReplicaContext(identity, state, timing, ports, nowNanos);
+    member = new Member(context, log);
+    router = new MessageRouter(context, member);
+  }
 
   /** Starts a pass. */
-  public void setTime(long nowNanos) {member.beginPass(nowNanos);}
+  public void setTime(long nowNanos) {
+    member.beginPass(nowNanos);
+  }
 
   /** Ends a pass, and returns the time at which the next one is due at the latest. */
-  public long flush() {member.finishPass(); return context.timers.takeHostDeadline();}
+  public long flush() {
+    member.finishPass();
+    return context.timers.takeHostDeadline();
+  }
 
   /** Messages to {@code peer} can now be sent. May be repeated after a reconnection. */
-  public void onPeerConnected(Peer peer) {router.onPeerConnected(peer);}
+  public void onPeerConnected(Peer peer) {
+    router.onPeerConnected(peer);
+  }
 
   /** The last connection to {@code peer} has closed. */
-  public void onPeerDisconnected(Peer peer) {router.onPeerDisconnected(peer);}
+  public void onPeerDisconnected(Peer peer) {
+    router.onPeerDisconnected(peer);
+  }
 
   /** Nothing listens at {@code address}, or a process of another member or cluster does. */
-  public void onConnectionRefused(Address address) {router.onConnectionRefused(address);}
+  public void onConnectionRefused(Address address) {
+    router.onConnectionRefused(address);
+  }
 
-  public void onMessage(Peer sender, Envelope envelope) {router.onMessage(sender, envelope);}
+  public void onMessage(Peer sender, Envelope envelope) {
+    router.onMessage(sender, envelope);
+  }
 
   /** The storage has dropped the entries up to {@code base}. */
-  public void onLogCompacted(LogPosition base) {if (!context.isStopped()) { getDataMember().log.onCompacted(base); }}
+  public void onLogCompacted(LogPosition base) {
+    if (!context.isStopped()) {
+      getDataMember().log.onCompacted(base);
+    }
+  }
 
   /**
    * Appends a non-empty {@code payload}. If {@code session} has ended, the callback runs at once.
    */
-  public void propose(ServingSession session, byte[] payload, ProposalCallback callback) {getDataMember().leadership.propose(session, payload, callback);}
+  public void propose(ServingSession session, byte[] payload, ProposalCallback callback) {
+    getDataMember().leadership.propose(session, payload, callback);
+  }
 
   /**
    * Confirms leadership for a batch of reads. If {@code session} has ended, the callback runs at
    * once.
    */
-  public void confirmRead(ServingSession session, ReadCallback callback) {getDataMember().leadership.confirmRead(session, callback);}
+  public void confirmRead(ServingSession session, ReadCallback callback) {
+    getDataMember().leadership.confirmRead(session, callback);
+  }
 
   /**
    * Announces the shutdown and hands over leadership. The core keeps voting until it is dropped.
    */
-  public void beginShutdown() {context.markLeaving();}
+  public void beginShutdown() {
+    context.markLeaving();
+  }
 
   /** Hands leadership to {@code target}, or to the best voter if it is null. */
-  public RequestResult transferLeadership(@Nullable MemberName target) {return runRequest(data -> data.leadership.transferLeadership(target));}
+  public RequestResult transferLeadership(@Nullable MemberName target) {
+    return runRequest(data -> data.leadership.transferLeadership(target));
+  }
 
   /**
    * Asks the leader to give the seat of {@code oldName} to {@code newName}. Repeat until it shows.
    */
-  public RequestResult replaceMember(MemberName oldName, MemberName newName) {return runRequest(data -> data.leadership.replaceMember(oldName, newName));}
+  public RequestResult replaceMember(MemberName oldName, MemberName newName) {
+    return runRequest(data -> data.leadership.replaceMember(oldName, newName));
+  }
 
   /** Stores the plan of {@code init}. The report shows its id once it is durable. */
-  public RequestResult installPlan(BootstrapPlan plan) {return runRequest(data -> data.activation.installPlan(plan));}
+  public RequestResult installPlan(BootstrapPlan plan) {
+    return runRequest(data -> data.activation.installPlan(plan));
+  }
 
   /** Creates the group from the stored plan. */
-  public RequestResult activatePlan(HistoryId historyId) {return runRequest(data -> data.activation.activatePlan(historyId));}
+  public RequestResult activatePlan(HistoryId historyId) {
+    return runRequest(data -> data.activation.activatePlan(historyId));
+  }
 
   /**
    * Records that a member will not come back. Send it to every reachable member, with the
    * generation from the membership of the most up-to-date log: it counts once a majority holds it.
    */
-  public RequestResult declareLost(LossDeclaration declaration) {return runRequest(data -> data.declarations.declareLost(declaration));}
+  public RequestResult declareLost(LossDeclaration declaration) {
+    return runRequest(data -> data.declarations.declareLost(declaration));
+  }
 
   /**
    * Starts a new history from this replica's log. It is accepted only by a data member with the
    * most up-to-date log among a connected majority that has no leader.
    */
-  public RequestResult forceRecover() {return runRequest(data -> data.coordinator.forceRecover());}
+  public RequestResult forceRecover() {
+    return runRequest(data -> data.coordinator.forceRecover());
+  }
 
-  public ReplicaStatus getStatus() {Report report = member.announcer.createReport(); MembershipEntry membership = member.log.findLatestMembership(); DataMember data = member.data;
-if (data == null) { return new ReplicaStatus(report, membership, LogPosition.ZERO, LogIndex.ZERO, false, member.getLeaderHint(), List.of(), null); }
-return new ReplicaStatus(report, membership, data.log.getCommitPosition(), data.applier.getAppliedIndex(), member.isServing(), member.getLeaderHint(), data.leadership.describeFollowers(), data.coordinator.getObstacle());}
+  public ReplicaStatus getStatus() {
+    Report report = member.announcer.createReport();
+    MembershipEntry membership = member.log.findLatestMembership();
+    DataMember data = member.data;
+    if (data == null) {
+      return new ReplicaStatus(
+          report,
+          membership,
+          LogPosition.ZERO,
+          LogIndex.ZERO,
+          false,
+          member.getLeaderHint(),
+          List.of(),
+          null);
+    }
+    return new ReplicaStatus(
+        report,
+        membership,
+        data.log.getCommitPosition(),
+        data.applier.getAppliedIndex(),
+        member.isServing(),
+        member.getLeaderHint(),
+        data.leadership.describeFollowers(),
+        data.coordinator.getObstacle());
+  }
 
-private DataMember getDataMember() { return requireNonNull(member.data, "the replica is a witness, or may not use its volume"); }
+  private DataMember getDataMember() {
+    return requireNonNull(member.data, "the replica is a witness, or may not use its volume");
+  }
 
-private RequestResult runRequest(Function<DataMember, RequestResult> request) {
-if (member.data == null || context.isStopped()) { return RequestResult.reject(context.getName() + " is a witness, is on a refused volume or has stopped"); }
-return request.apply(member.data); }
+  private RequestResult runRequest(Function<DataMember, RequestResult> request) {
+    if (member.data == null || context.isStopped()) {
+      return RequestResult.reject(
+          context.getName() + " is a witness, is on a refused volume or has stopped");
+    }
+    return request.apply(member.data);
+  }
 }

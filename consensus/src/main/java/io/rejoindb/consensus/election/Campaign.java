@@ -1,22 +1,23 @@
 package io.rejoindb.consensus.election;
 
-import java.util.function.BooleanSupplier;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Envelope;
-import java.util.HashSet;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import java.util.Set;
-import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
-import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts elections when no leader is heard, and counts their votes. */
 public final class Campaign {
@@ -37,7 +38,12 @@ public final class Campaign {
   private long retryTime = Timers.LONG_AGO;
   private int attemptCount;
 
-  public Campaign(ReplicaContext context, ReplicatedLog log, Standing standing, BooleanSupplier isWarm, Runnable onElected) {
+  public Campaign(
+      ReplicaContext context,
+      ReplicatedLog log,
+      Standing standing,
+      BooleanSupplier isWarm,
+      Runnable onElected) {
     this.context = context;
     this.log = log;
     this.standing = standing;
@@ -51,23 +57,32 @@ public final class Campaign {
       cancel();
       attemptCount = 0;
       retryTime = Timers.LONG_AGO;
-    } else if (canCampaign() && context.timers.isDue(Math.max(retryTime, context.leaderContact.getLossTime() + getStagger()))) {
+    } else if (canCampaign()
+        && context.timers.isDue(
+            Math.max(retryTime, context.leaderContact.getLossTime() + getStagger()))) {
       postponeBy(drawRetryDelay());
       attemptCount++;
       preVotes = new HashSet<>(Set.of(context.getName()));
-      context.broadcast(new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition()));
+      context.broadcast(
+          new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition()));
     }
   }
 
   /** Leaves the candidate that this process supports time to win. */
   public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
     // Of two equal candidates that ask each other at once, exactly one goes on.
-    if (request.lastPosition().isAfter(log.getLastPosition()) || candidate.name().compareTo(context.getName()) < 0) { preVotes = null; }
-    postponeBy(request.preVote() ? context.timing.heartbeatInterval() : context.timing.electionTimeout());
+    if (request.lastPosition().isAfter(log.getLastPosition())
+        || candidate.name().compareTo(context.getName()) < 0) {
+      preVotes = null;
+    }
+    postponeBy(
+        request.preVote() ? context.timing.heartbeatInterval() : context.timing.electionTimeout());
   }
 
   public void onTimeoutNow(Term term) {
-    if (term.equals(context.getTerm()) && canCampaign()) { startElection("the leader handed over"); }
+    if (term.equals(context.getTerm()) && canCampaign()) {
+      startElection("the leader handed over");
+    }
   }
 
   public void onVoteResponse(Peer voter, Envelope envelope, Message.VoteResponse response) {
@@ -77,7 +92,11 @@ public final class Campaign {
     }
     Set<MemberName> granted = response.preVote() ? preVotes : votes;
     Term expectedTerm = response.preVote() ? context.getTerm().next() : context.getTerm();
-    if (granted == null || !response.term().equals(expectedTerm) || !getMembership().isVoter(voter.name(), envelope.generation())) { return; }
+    if (granted == null
+        || !response.term().equals(expectedTerm)
+        || !getMembership().isVoter(voter.name(), envelope.generation())) {
+      return;
+    }
     granted.add(voter.name());
     if (!response.preVote()) {
       countVotes();
@@ -88,7 +107,8 @@ public final class Campaign {
 
   private void startElection(String reason) {
     context.voteForSelf();
-    context.emitEvent(ReplicaEvent.Kind.ELECTION_STARTED, "term " + context.getTerm() + ": " + reason);
+    context.emitEvent(
+        ReplicaEvent.Kind.ELECTION_STARTED, "term " + context.getTerm() + ": " + reason);
     postponeBy(2 * drawRetryDelay());
     Set<MemberName> termVotes = new HashSet<>();
     votes = termVotes;
@@ -100,15 +120,22 @@ public final class Campaign {
   }
 
   private void countVotes() {
-    if (votes != null && votes.contains(context.getName()) && isQuorum(votes) && !context.leaderContact.hasLeader()) {
+    if (votes != null
+        && votes.contains(context.getName())
+        && isQuorum(votes)
+        && !context.leaderContact.hasLeader()) {
       cancel();
       onElected.run();
     }
   }
 
-  private boolean isQuorum(Set<MemberName> granted) { return Quorum.isReached(getMembership(), seat -> granted.contains(seat.name())); }
+  private boolean isQuorum(Set<MemberName> granted) {
+    return Quorum.isReached(getMembership(), seat -> granted.contains(seat.name()));
+  }
 
-  private boolean canCampaign() { return standing.isProven() && !context.isLeaving() && !context.isStorageStalled(); }
+  private boolean canCampaign() {
+    return standing.isProven() && !context.isLeaving() && !context.isStorageStalled();
+  }
 
   /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */
   private long getStagger() {
@@ -117,14 +144,19 @@ public final class Campaign {
     return (rank + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
   }
 
-  private long drawRetryDelay() { return context.drawBackoff((context.timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT)); }
+  private long drawRetryDelay() {
+    return context.drawBackoff(
+        (context.timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT));
+  }
 
   private void postponeBy(long delay) {
     retryTime = Math.max(retryTime, context.timers.now() + delay);
     context.timers.scheduleReview(retryTime);
   }
 
-  private Membership getMembership() { return requireNonNull(log.findLatestMembership()).membership(); }
+  private Membership getMembership() {
+    return requireNonNull(log.findLatestMembership()).membership();
+  }
 
   private void cancel() {
     preVotes = null;

@@ -1,21 +1,22 @@
 package io.rejoindb.consensus.leader;
 
-import java.util.Comparator;
-import io.rejoindb.consensus.model.MemberName;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.state.Timers;
-import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.Comparator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Transfers leadership: waits until the target has the whole log, then tells it to campaign. */
 final class Handover {
@@ -33,21 +34,36 @@ final class Handover {
     this.followers = followers;
   }
 
-  boolean isActive() { return target != null; }
+  boolean isActive() {
+    return target != null;
+  }
 
   /** Returns whether the leader has served for a while since the last attempt timed out. */
-  boolean isRetryDue() { return !isActive() && context.timers.isDue(deadline + context.timing.electionTimeout()); }
+  boolean isRetryDue() {
+    return !isActive() && context.timers.isDue(deadline + context.timing.electionTimeout());
+  }
 
   /** Starts a transfer to {@code name}, or to the best voter if that is null. */
   RequestResult start(@Nullable MemberName name, String reason) {
-    if (target != null) { return RequestResult.reject("a transfer to " + target.getPeer().name() + " is in progress"); }
-    Optional<Progress> best = followers.listResponsiveVoters().stream()
-        .filter(voter -> !voter.isWitness() && voter.isCaughtUp() && voter.getReport().has(Report.Flag.PROVEN) && (name == null || voter.getPeer().name().equals(name)))
-        .max(Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
-            .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
-            .thenComparing(voter -> getAdmissionNumber(voter)).thenComparing(Progress::getMatchIndex));
+    if (target != null) {
+      return RequestResult.reject("a transfer to " + target.getPeer().name() + " is in progress");
+    }
+    Optional<Progress> best =
+        followers.listResponsiveVoters().stream()
+            .filter(voter ->
+                !voter.isWitness()
+                    && voter.isCaughtUp()
+                    && voter.getReport().has(Report.Flag.PROVEN)
+                    && (name == null || voter.getPeer().name().equals(name)))
+            .max(
+                Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
+                    .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
+                    .thenComparing(voter -> getAdmissionNumber(voter))
+                    .thenComparing(Progress::getMatchIndex));
     if (best.isEmpty()) {
-      return RequestResult.reject((name == null ? "no other member is" : name + " is not") + " a proven, caught-up data voter");
+      return RequestResult.reject(
+          (name == null ? "no other member is" : name + " is not")
+              + " a proven, caught-up data voter");
     }
     target = best.get();
     targetTold = false;
@@ -65,7 +81,10 @@ final class Handover {
 
   void review() {
     if (target != null && context.timers.isDue(deadline)) {
-      context.emitEvent(ReplicaEvent.Kind.TRANSFER_TIMED_OUT, target.getPeer().name(), "it did not take over within the election timeout");
+      context.emitEvent(
+          ReplicaEvent.Kind.TRANSFER_TIMED_OUT,
+          target.getPeer().name(),
+          "it did not take over within the election timeout");
       failedTarget = target.getPeer();
       target = null;
     }

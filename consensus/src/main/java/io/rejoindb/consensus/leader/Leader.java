@@ -1,23 +1,23 @@
 package io.rejoindb.consensus.leader;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.membership.MembershipPlanner;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.membership.MembershipPlanner;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.replication.Progress;
-import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.reads.ReadRounds;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.reads.ReadRounds;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
+import io.rejoindb.consensus.state.ReplicaContext;
+import org.jspecify.annotations.Nullable;
 
 /** One term of leadership, won by an election or by a recovery. */
 final class Leader {
@@ -48,28 +48,49 @@ final class Leader {
     this.handover = new Handover(context, log, followers);
   }
 
-  Term getTerm() { return term; }
-  ProgressTable getFollowers() { return followers; }
-  MembershipPlanner getPlanner() { return planner; }
-  ReadRounds getReads() { return reads; }
-  Handover getHandover() { return handover; }
+  Term getTerm() {
+    return term;
+  }
+
+  ProgressTable getFollowers() {
+    return followers;
+  }
+
+  MembershipPlanner getPlanner() {
+    return planner;
+  }
+
+  ReadRounds getReads() {
+    return reads;
+  }
+
+  Handover getHandover() {
+    return handover;
+  }
 
   /** Returns whether an entry of this term has committed, and with it all earlier ones. */
-  boolean hasCommitted() { return log.getCommitIndex().isAtLeast(firstIndex); }
+  boolean hasCommitted() {
+    return log.getCommitIndex().isAtLeast(firstIndex);
+  }
 
   void onAppendResponse(Peer peer, GenerationId generation, Message.AppendResponse response) {
     Progress progress = followers.findProgress(peer);
     if (progress != null) {
-      boolean settled = progress.isResponsive() && followers.getRole(progress) == Role.VOTER && hasCommitted();
+      boolean settled =
+          progress.isResponsive() && followers.getRole(progress) == Role.VOTER && hasCommitted();
       replicator.onResponse(progress, generation, response);
-      if (!settled) { context.timers.requestReview(); }
+      if (!settled) {
+        context.timers.requestReview();
+      }
     }
   }
 
   void advanceCommitIndex() {
-    LogIndex agreedIndex = new LogIndex(Quorum.findAgreedValue(followers.getMembership(), followers::getMatchValue));
+    LogIndex agreedIndex =
+        new LogIndex(Quorum.findAgreedValue(followers.getMembership(), followers::getMatchValue));
     if (agreedIndex.isAtLeast(firstIndex) && agreedIndex.isAfter(log.getCommitIndex())) {
-      if (!hasCommitted() || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {
+      if (!hasCommitted()
+          || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {
         // Followers become proven by learning of this commit, so it does not wait for a heartbeat.
         followers.getAll().forEach(Progress::requestMessage);
         context.timers.requestReview();
@@ -81,13 +102,19 @@ final class Leader {
   /** Returns false if the leader has lost its quorum and must step down. */
   boolean review() {
     followers.review();
-    if (!hasLiveQuorum() && context.timers.isDue(startTime + context.timing.electionTimeout())) { return false; }
+    if (!hasLiveQuorum() && context.timers.isDue(startTime + context.timing.electionTimeout())) {
+      return false;
+    }
     replicator.review();
     reads.review();
     handover.review();
     String handoverReason = findHandoverReason();
-    if (handoverReason != null && handover.isRetryDue()) { handover.start(null, handoverReason); }
-    if (!handover.isActive() && isMembershipSettled()) { planner.proposeChange(); }
+    if (handoverReason != null && handover.isRetryDue()) {
+      handover.start(null, handoverReason);
+    }
+    if (!handover.isActive() && isMembershipSettled()) {
+      planner.proposeChange();
+    }
     return true;
   }
 
@@ -106,19 +133,28 @@ final class Leader {
   }
 
   private @Nullable String findHandoverReason() {
-    if (context.isLeaving()) { return "the leader is shutting down"; }
-    if (context.isStorageStalled()) { return "the leader's volume is stalled"; }
+    if (context.isLeaving()) {
+      return "the leader is shutting down";
+    }
+    if (context.isStorageStalled()) {
+      return "the leader's volume is stalled";
+    }
     return planner.isOwnSeatClaimed() ? "the leader's own seat is due to change hands" : null;
   }
 
   /**
-   * Returns whether the next membership may be proposed. Placeholders count as having acknowledged a
-   * recovery's membership for this purpose alone: they never advance the commit index.
+   * Returns whether the next membership may be proposed. Placeholders count as having acknowledged
+   * a recovery's membership for this purpose alone: they never advance the commit index.
    */
   private boolean isMembershipSettled() {
     LogIndex index = followers.getLatestMembership().index();
     if (isRecoveryUncommitted()) {
-      return Quorum.isReached(followers.getMembership(), seat -> seat.isPlaceholder() || followers.getMatchValue(seat) >= index.value() || isWitnessBehindPlaceholder(seat));
+      return Quorum.isReached(
+          followers.getMembership(),
+          seat ->
+              seat.isPlaceholder()
+                  || followers.getMatchValue(seat) >= index.value()
+                  || isWitnessBehindPlaceholder(seat));
     }
     return hasCommitted() && log.getCommitIndex().isAtLeast(index);
   }
@@ -126,16 +162,22 @@ final class Leader {
   /** A witness is sent no position while placeholders leave too few data voters to hold one. */
   private boolean isWitnessBehindPlaceholder(Seat seat) {
     Membership membership = followers.getMembership();
-    return seat.isWitness() && followers.isResponsive(seat) && membership.countSeats(Seat::isPlaceholder) > 0
-        && membership.countSeats(other -> !other.isWitness() && other.isVoter() && !other.vacant()) < Quorum.getDataMajority(membership);
+    return seat.isWitness()
+        && followers.isResponsive(seat)
+        && membership.countSeats(Seat::isPlaceholder) > 0
+        && membership.countSeats(other -> !other.isWitness() && other.isVoter() && !other.vacant())
+            < Quorum.getDataMajority(membership);
   }
 
-  private boolean isRecoveryUncommitted() { return followers.getLatestMembership().index().equals(firstIndex) && !hasCommitted(); }
+  private boolean isRecoveryUncommitted() {
+    return followers.getLatestMembership().index().equals(firstIndex) && !hasCommitted();
+  }
 
   private boolean hasLiveQuorum() {
     Membership membership = followers.getMembership();
     if (isRecoveryUncommitted()) {
-      return Quorum.isReached(membership, seat -> seat.isPlaceholder() || followers.isAlive(seat)) && membership.countSeats(followers::isAlive) >= Quorum.getSize(membership);
+      return Quorum.isReached(membership, seat -> seat.isPlaceholder() || followers.isAlive(seat))
+          && membership.countSeats(followers::isAlive) >= Quorum.getSize(membership);
     }
     return Quorum.isReached(membership, followers::isAlive);
   }

@@ -1,29 +1,30 @@
 package io.rejoindb.consensus.leader;
 
-import io.rejoindb.consensus.model.DataEntry;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.status.FollowerStatus;
-import java.util.List;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.ProposalCallback;
-import io.rejoindb.consensus.replication.ProposalTracker;
 import io.rejoindb.consensus.port.ReadCallback;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.rejoin.Standing;
-import static java.util.Objects.requireNonNull;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import io.rejoindb.consensus.replication.ProposalTracker;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Owns the {@link Leader} while there is one, and the sessions in which it serves clients. */
 public final class Leadership {
@@ -42,20 +43,35 @@ public final class Leadership {
     this.log = log;
     this.standing = standing;
     this.proposals = new ProposalTracker(context, log);
-    context.addRoleReset(() -> stepDown(context.isStopped() ? "the process stops" : "term " + context.getTerm() + " has begun"));
+    context.addRoleReset(() ->
+        stepDown(
+            context.isStopped()
+                ? "the process stops"
+                : "term " + context.getTerm() + " has begun"));
     context.addRoleReset(proposals::flush);
   }
 
-  public boolean isLeading() { return leader != null; }
+  public boolean isLeading() {
+    return leader != null;
+  }
 
-  public boolean isServing() { return session != null; }
+  public boolean isServing() {
+    return session != null;
+  }
 
-  public void startAfterElection() { start(new DataEntry(log.getNextPosition(), EMPTY_PAYLOAD), "won the election"); }
+  public void startAfterElection() {
+    start(new DataEntry(log.getNextPosition(), EMPTY_PAYLOAD), "won the election");
+  }
 
-  public void startAfterRecovery(Membership membership) { start(new MembershipEntry(log.getNextPosition(), membership), "coordinated the recovery"); }
+  public void startAfterRecovery(Membership membership) {
+    start(new MembershipEntry(log.getNextPosition(), membership), "coordinated the recovery");
+  }
 
   private void start(LogEntry firstEntry, String reason) {
-    checkInvariant(leader == null && firstEntry.position().term().isAfter(log.getLastPosition().term()), "a term has one leader", firstEntry);
+    checkInvariant(
+        leader == null && firstEntry.position().term().isAfter(log.getLastPosition().term()),
+        "a term has one leader",
+        firstEntry);
     log.append(List.of(firstEntry));
     leader = new Leader(context, log);
     context.leaderContact.recordContact(context.getSelf());
@@ -70,7 +86,8 @@ public final class Leadership {
       former.close();
       proposals.onLeadershipEnded(former.getTerm());
       context.leaderContact.clearLeader();
-      context.emitEvent(ReplicaEvent.Kind.STEPPED_DOWN, "from term " + former.getTerm() + ": " + reason);
+      context.emitEvent(
+          ReplicaEvent.Kind.STEPPED_DOWN, "from term " + former.getTerm() + ": " + reason);
     }
   }
 
@@ -85,33 +102,55 @@ public final class Leadership {
   }
 
   public void confirmRead(ServingSession callerSession, ReadCallback callback) {
-    if (leader != null && callerSession.equals(session)) { leader.getReads().add(log.getCommitIndex(), callback); } else { callback.onRejected(); }
+    if (leader != null && callerSession.equals(session)) {
+      leader.getReads().add(log.getCommitIndex(), callback);
+    } else {
+      callback.onRejected();
+    }
   }
 
   public void onAppendResponse(Peer peer, Envelope envelope, Message.AppendResponse response) {
     context.observeTerm(envelope.term());
-    if (leader != null && envelope.term().equals(leader.getTerm())) { leader.onAppendResponse(peer, envelope.generation(), response); }
+    if (leader != null && envelope.term().equals(leader.getTerm())) {
+      leader.onAppendResponse(peer, envelope.generation(), response);
+    }
   }
 
   public RequestResult transferLeadership(@Nullable MemberName target) {
-    if (leader == null) { return rejectAsFollower(); }
-    return context.getName().equals(target) ? RequestResult.accept(target + " leads already") : leader.getHandover().start(target, "it was requested");
+    if (leader == null) {
+      return rejectAsFollower();
+    }
+    return context.getName().equals(target)
+        ? RequestResult.accept(target + " leads already")
+        : leader.getHandover().start(target, "it was requested");
   }
 
-  public RequestResult replaceMember(MemberName oldName, MemberName newName) { return leader == null ? rejectAsFollower() : leader.getPlanner().replaceMember(oldName, newName); }
+  public RequestResult replaceMember(MemberName oldName, MemberName newName) {
+    return leader == null
+        ? rejectAsFollower()
+        : leader.getPlanner().replaceMember(oldName, newName);
+  }
 
-  private RequestResult rejectAsFollower() { return RequestResult.reject(context.getName() + " is not the leader"); }
+  private RequestResult rejectAsFollower() {
+    return RequestResult.reject(context.getName() + " is not the leader");
+  }
 
-  public List<FollowerStatus> describeFollowers() { return leader == null ? List.of() : leader.getFollowers().describeFollowers(); }
+  public List<FollowerStatus> describeFollowers() {
+    return leader == null ? List.of() : leader.getFollowers().describeFollowers();
+  }
 
   /** Commits what a quorum holds, and tells the proposers. */
   public void advanceCommitIndex() {
-    if (leader != null) { leader.advanceCommitIndex(); }
+    if (leader != null) {
+      leader.advanceCommitIndex();
+    }
     proposals.flush();
   }
 
   public void review() {
-    if (leader != null && !leader.review()) { stepDown("no quorum answers"); }
+    if (leader != null && !leader.review()) {
+      stepDown("no quorum answers");
+    }
   }
 
   /** Sends what the pass has caused, and returns up to where no follower needs cached entries. */
@@ -123,8 +162,16 @@ public final class Leadership {
   private void updateSession() {
     if (leader == null || leader.getHandover().isActive()) {
       endSession();
-    } else if (session == null && leader.hasCommitted() && log.getCommitIndex().equals(log.getLastIndex()) && standing.isProven()) {
-      session = new ServingSession(++sessionCount, requireNonNull(context.getHistory()), leader.getTerm(), log.getLastIndex());
+    } else if (session == null
+        && leader.hasCommitted()
+        && log.getCommitIndex().equals(log.getLastIndex())
+        && standing.isProven()) {
+      session =
+          new ServingSession(
+              ++sessionCount,
+              requireNonNull(context.getHistory()),
+              leader.getTerm(),
+              log.getLastIndex());
       context.ports.listener().onServingStarted(session);
       context.timers.requestReview();
     }

@@ -1,9 +1,9 @@
 package io.rejoindb.consensus.log;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -19,13 +19,17 @@ final class EntryCache {
 
   /** Returns entries from {@code firstIndex} on, or none if that one is not cached. */
   List<LogEntry> getRange(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) {
-    if (!entries.containsKey(firstIndex)) { return List.of(); }
+    if (!entries.containsKey(firstIndex)) {
+      return List.of();
+    }
     List<LogEntry> range = new ArrayList<>();
     long rangeByteCount = 0;
     for (LogEntry entry : entries.subMap(firstIndex, true, lastIndex, true).values()) {
       range.add(entry);
       rangeByteCount += entry.estimateByteCount();
-      if (rangeByteCount >= maxByteCount) { break; }
+      if (rangeByteCount >= maxByteCount) {
+        break;
+      }
     }
     return range;
   }
@@ -36,7 +40,9 @@ final class EntryCache {
     }
   }
 
-  /** Drops entries up to {@code lastIndex} while more than {@code maxByteCount} bytes are cached. */
+  /**
+   * Drops entries up to {@code lastIndex} while more than {@code maxByteCount} bytes are cached.
+   */
   void evict(LogIndex lastIndex, long maxByteCount) {
     while (byteCount > maxByteCount && lastIndex.isAtLeast(entries.firstKey())) {
       byteCount -= entries.pollFirstEntry().getValue().estimateByteCount();

@@ -1,11 +1,12 @@
 package io.rejoindb.consensus.log;
 
-import java.util.List;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import java.util.List;
 
 /** Feeds the state machine with entries that are committed and on this volume. */
 public final class LogApplier {
@@ -28,15 +29,25 @@ public final class LogApplier {
     this.appliedIndex = appliedIndex;
   }
 
-  public LogIndex getSubmittedIndex() { return submittedIndex; }
+  public LogIndex getSubmittedIndex() {
+    return submittedIndex;
+  }
 
-  public LogIndex getAppliedIndex() { return appliedIndex; }
+  public LogIndex getAppliedIndex() {
+    return appliedIndex;
+  }
 
   /** Returns whether the state machine is so far behind that entries come from the volume. */
-  public boolean isLagging() { return reading || pendingBatchCount == MAX_PENDING_BATCH_COUNT; }
+  public boolean isLagging() {
+    return reading || pendingBatchCount == MAX_PENDING_BATCH_COUNT;
+  }
 
-  /** Returns since when the state machine has had work and finished none, or {@link Timers#NEVER}. */
-  public long getBusySinceTime() { return pendingBatchCount == 0 ? Timers.NEVER : lastProgressTime; }
+  /**
+   * Returns since when the state machine has had work and finished none, or {@link Timers#NEVER}.
+   */
+  public long getBusySinceTime() {
+    return pendingBatchCount == 0 ? Timers.NEVER : lastProgressTime;
+  }
 
   /** Continues after {@code index}, which an image that is being installed has applied. */
   public void restartAfter(LogIndex index) {
@@ -48,30 +59,53 @@ public final class LogApplier {
   public void flush() {
     LogIndex lastIndex = log.getCommitIndex().min(log.getDurableIndex());
     while (!isLagging() && lastIndex.isAfter(submittedIndex)) {
-      List<LogEntry> entries = log.getCachedEntries(submittedIndex.next(), lastIndex, MAX_BATCH_BYTE_COUNT);
-      if (entries.isEmpty()) { readBatch(lastIndex); } else { submitBatch(entries); }
+      List<LogEntry> entries =
+          log.getCachedEntries(submittedIndex.next(), lastIndex, MAX_BATCH_BYTE_COUNT);
+      if (entries.isEmpty()) {
+        readBatch(lastIndex);
+      } else {
+        submitBatch(entries);
+      }
     }
   }
 
   private void readBatch(LogIndex lastIndex) {
     reading = true;
     long startInstallCount = installCount;
-    log.readEntries(submittedIndex.next(), lastIndex, MAX_BATCH_BYTE_COUNT, entries -> {
-      reading = false;
-      if (installCount == startInstallCount && !entries.isEmpty()) { submitBatch(entries); }
-    });
+    log.readEntries(
+        submittedIndex.next(),
+        lastIndex,
+        MAX_BATCH_BYTE_COUNT,
+        entries -> {
+          reading = false;
+          if (installCount == startInstallCount && !entries.isEmpty()) {
+            submitBatch(entries);
+          }
+        });
   }
 
   private void submitBatch(List<LogEntry> entries) {
-    checkInvariant(entries.getFirst().index().equals(submittedIndex.next()), "entries are applied in order", entries.getFirst());
+    checkInvariant(
+        entries.getFirst().index().equals(submittedIndex.next()),
+        "entries are applied in order",
+        entries.getFirst());
     LogIndex lastIndex = entries.getLast().index();
     long startInstallCount = installCount;
     submittedIndex = lastIndex;
-    if (pendingBatchCount++ == 0) { lastProgressTime = context.timers.now(); }
-    context.ports.storage().applyEntries(entries, () -> {
-      pendingBatchCount--;
+    if (pendingBatchCount++ == 0) {
       lastProgressTime = context.timers.now();
-      if (installCount == startInstallCount) { appliedIndex = lastIndex; }
-    });
+    }
+    context
+        .ports
+        .storage()
+        .applyEntries(
+            entries,
+            () -> {
+              pendingBatchCount--;
+              lastProgressTime = context.timers.now();
+              if (installCount == startInstallCount) {
+                appliedIndex = lastIndex;
+              }
+            });
   }
 }

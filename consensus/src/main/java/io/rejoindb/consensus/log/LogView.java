@@ -1,9 +1,9 @@
 package io.rejoindb.consensus.log;
 
-import java.util.List;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What identity, voting and recovery need of a log. A witness has no more than this. */
@@ -19,14 +19,20 @@ public interface LogView {
   @Nullable MembershipEntry findDurableMembership();
 
   /** Returns the membership in effect, committed or not. */
-  default @Nullable MembershipEntry findLatestMembership() { return getMemberships().isEmpty() ? null : getMemberships().getLast(); }
+  default @Nullable MembershipEntry findLatestMembership() {
+    return getMemberships().isEmpty() ? null : getMemberships().getLast();
+  }
 
-  default @Nullable MembershipEntry findCommittedMembership() { return findMembershipAt(getCommitIndex()); }
+  default @Nullable MembershipEntry findCommittedMembership() {
+    return findMembershipAt(getCommitIndex());
+  }
 
   default @Nullable MembershipEntry findMembershipAt(LogIndex index) {
     List<MembershipEntry> memberships = getMemberships();
     for (int i = memberships.size() - 1; i >= 0; i--) {
-      if (index.isAtLeast(memberships.get(i).index())) { return memberships.get(i); }
+      if (index.isAtLeast(memberships.get(i).index())) {
+        return memberships.get(i);
+      }
     }
     return null;
   }

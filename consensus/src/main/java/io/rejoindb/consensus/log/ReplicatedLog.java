@@ -1,18 +1,19 @@
 package io.rejoindb.consensus.log;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import static java.util.Objects.requireNonNull;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A data member's log. Changes take effect at once, and are durable up to a tracked index. */
 public final class ReplicatedLog implements LogView {
@@ -39,35 +40,78 @@ public final class ReplicatedLog implements LogView {
     commitIndex = summary.appliedIndex();
   }
 
-  @Override public LogPosition getLastPosition() { return terms.getLast(); }
-  @Override public LogIndex getCommitIndex() { return commitIndex; }
-  @Override public List<MembershipEntry> getMemberships() { return memberships; }
-  @Override public @Nullable MembershipEntry findDurableMembership() { return findMembershipAt(durableIndex); }
+  @Override
+  public LogPosition getLastPosition() {
+    return terms.getLast();
+  }
 
-  public LogIndex getLastIndex() { return terms.getLast().index(); }
-  public LogIndex getDurableIndex() { return durableIndex; }
-  public LogPosition getBase() { return terms.getBase(); }
-  public LogPosition getCommitPosition() { return getPosition(commitIndex); }
-  public boolean isInstalling() { return installing; }
+  @Override
+  public LogIndex getCommitIndex() {
+    return commitIndex;
+  }
+
+  @Override
+  public List<MembershipEntry> getMemberships() {
+    return memberships;
+  }
+
+  @Override
+  public @Nullable MembershipEntry findDurableMembership() {
+    return findMembershipAt(durableIndex);
+  }
+
+  public LogIndex getLastIndex() {
+    return terms.getLast().index();
+  }
+
+  public LogIndex getDurableIndex() {
+    return durableIndex;
+  }
+
+  public LogPosition getBase() {
+    return terms.getBase();
+  }
+
+  public LogPosition getCommitPosition() {
+    return getPosition(commitIndex);
+  }
+
+  public boolean isInstalling() {
+    return installing;
+  }
 
   /** Returns the position at {@code index}, or null if that is compacted or beyond the end. */
-  public @Nullable LogPosition findPosition(LogIndex index) { return terms.findPosition(index); }
+  public @Nullable LogPosition findPosition(LogIndex index) {
+    return terms.findPosition(index);
+  }
 
-  public LogPosition getPosition(LogIndex index) { return requireNonNull(terms.findPosition(index)); }
+  public LogPosition getPosition(LogIndex index) {
+    return requireNonNull(terms.findPosition(index));
+  }
 
-  public boolean contains(LogPosition position) { return position.equals(terms.findPosition(position.index())); }
+  public boolean contains(LogPosition position) {
+    return position.equals(terms.findPosition(position.index()));
+  }
 
   /** Returns the last position at which this log can match one that contains {@code position}. */
-  public @Nullable LogPosition findPossibleMatch(LogPosition position) { return terms.findLastWithin(position); }
+  public @Nullable LogPosition findPossibleMatch(LogPosition position) {
+    return terms.findLastWithin(position);
+  }
 
   /** Returns the position that the leader's next entry gets. */
-  public LogPosition getNextPosition() { return new LogPosition(context.getTerm(), getLastIndex().next()); }
+  public LogPosition getNextPosition() {
+    return new LogPosition(context.getTerm(), getLastIndex().next());
+  }
 
-  /** Appends consecutive entries, in place of any uncommitted ones from the first one's index on. */
+  /**
+   * Appends consecutive entries, in place of any uncommitted ones from the first one's index on.
+   */
   public void append(List<LogEntry> entries) {
     checkInvariant(!installing, "no append during an install", entries.getFirst());
     LogIndex previousIndex = entries.getFirst().index().previous();
-    if (getLastIndex().isAfter(previousIndex)) { truncateAfter(previousIndex); }
+    if (getLastIndex().isAfter(previousIndex)) {
+      truncateAfter(previousIndex);
+    }
     for (LogEntry entry : entries) {
       terms.append(entry.position());
       cache.add(entry);
@@ -78,14 +122,24 @@ public final class ReplicatedLog implements LogView {
     }
     LogIndex lastIndex = getLastIndex();
     long submittedRewriteCount = rewriteCount;
-    context.ports.storage().appendEntries(entries, context.writes.trackWrite(() -> {
-      if (rewriteCount == submittedRewriteCount) { durableIndex = advanceIndex(durableIndex, lastIndex); }
-    }));
+    context
+        .ports
+        .storage()
+        .appendEntries(
+            entries,
+            context.writes.trackWrite(() -> {
+              if (rewriteCount == submittedRewriteCount) {
+                durableIndex = advanceIndex(durableIndex, lastIndex);
+              }
+            }));
   }
 
   private void truncateAfter(LogIndex lastIndex) {
-    checkInvariant(lastIndex.isAtLeast(commitIndex), "committed entries are never truncated", lastIndex);
-    context.emitEvent(ReplicaEvent.Kind.LOG_TRUNCATED, "dropped uncommitted entries " + lastIndex.next() + " to " + getLastIndex());
+    checkInvariant(
+        lastIndex.isAtLeast(commitIndex), "committed entries are never truncated", lastIndex);
+    context.emitEvent(
+        ReplicaEvent.Kind.LOG_TRUNCATED,
+        "dropped uncommitted entries " + lastIndex.next() + " to " + getLastIndex());
     terms.truncateAfter(lastIndex);
     cache.truncateAfter(lastIndex);
     memberships.removeIf(membership -> membership.index().isAfter(lastIndex));
@@ -108,15 +162,31 @@ public final class ReplicatedLog implements LogView {
   }
 
   /** Returns cached entries, or none if {@code firstIndex} has to be read from the volume. */
-  public List<LogEntry> getCachedEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) { return cache.getRange(firstIndex, lastIndex, maxByteCount); }
+  public List<LogEntry> getCachedEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) {
+    return cache.getRange(firstIndex, lastIndex, maxByteCount);
+  }
 
-  /** Reads evicted entries. The result is empty if the log has changed so that they are not in it. */
-  public void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
-    context.ports.storage().readEntries(firstIndex, lastIndex.min(durableIndex), maxByteCount, entries -> {
-      if (!context.isStopped()) {
-        onRead.accept(entries.stream().allMatch(entry -> contains(entry.position())) ? entries : List.of());
-      }
-    });
+  /**
+   * Reads evicted entries. The result is empty if the log has changed so that they are not in it.
+   */
+  public void readEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+    context
+        .ports
+        .storage()
+        .readEntries(
+            firstIndex,
+            lastIndex.min(durableIndex),
+            maxByteCount,
+            entries -> {
+              if (!context.isStopped()) {
+                onRead.accept(
+                    entries.stream().allMatch(entry -> contains(entry.position()))
+                        ? entries
+                        : List.of());
+              }
+            });
   }
 
   /** Frees the durable entries up to {@code consumedIndex}, and more if the cache is too large. */
@@ -128,19 +198,27 @@ public final class ReplicatedLog implements LogView {
   /** Drops the memberships that a later durable and committed one has replaced. */
   public void pruneMemberships() {
     LogIndex settledIndex = commitIndex.min(durableIndex);
-    while (memberships.size() > 1 && settledIndex.isAtLeast(memberships.get(1).index())) { memberships.removeFirst(); }
+    while (memberships.size() > 1 && settledIndex.isAtLeast(memberships.get(1).index())) {
+      memberships.removeFirst();
+    }
   }
 
   public void onCompacted(LogPosition base) {
     if (!installing && base.index().isAfter(getBase().index())) {
-      checkInvariant(contains(base) && commitIndex.isAtLeast(base.index()), "only committed entries are compacted", base);
+      checkInvariant(
+          contains(base) && commitIndex.isAtLeast(base.index()),
+          "only committed entries are compacted",
+          base);
       terms.compactTo(base);
     }
   }
 
   /** Replaces the whole log by that of the staged image. */
   public void install(LogSummary summary, Runnable onInstalled) {
-    checkInvariant(!installing && summary.lastIndex().isAtLeast(commitIndex), "an image holds the committed prefix", summary);
+    checkInvariant(
+        !installing && summary.lastIndex().isAtLeast(commitIndex),
+        "an image holds the committed prefix",
+        summary);
     installing = true;
     rewriteCount++;
     terms = new TermIndex(summary);
@@ -149,11 +227,15 @@ public final class ReplicatedLog implements LogView {
     memberships.addAll(summary.memberships());
     durableIndex = LogIndex.ZERO;
     commitIndex = commitIndex.max(summary.appliedIndex());
-    context.ports.storage().installImage(context.writes.trackWrite(() -> {
-      installing = false;
-      durableIndex = summary.lastIndex();
-      context.timers.requestReview();
-      onInstalled.run();
-    }));
+    context
+        .ports
+        .storage()
+        .installImage(
+            context.writes.trackWrite(() -> {
+              installing = false;
+              durableIndex = summary.lastIndex();
+              context.timers.requestReview();
+              onInstalled.run();
+            }));
   }
 }

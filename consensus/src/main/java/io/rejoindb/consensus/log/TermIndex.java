@@ -1,13 +1,14 @@
 package io.rejoindb.consensus.log;
 
-import java.util.ArrayList;
-import java.util.List;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 /** The term of every entry in the log, stored as the first position of each term. */
 public final class TermIndex {
@@ -21,15 +22,25 @@ public final class TermIndex {
     last = summary.lastPosition();
   }
 
-  LogPosition getBase() { return base; }
+  LogPosition getBase() {
+    return base;
+  }
 
-  LogPosition getLast() { return last; }
+  LogPosition getLast() {
+    return last;
+  }
 
-  /** Returns the position at {@code index}, or null if that is before the base or after the last. */
+  /**
+   * Returns the position at {@code index}, or null if that is before the base or after the last.
+   */
   public @Nullable LogPosition findPosition(LogIndex index) {
-    if (base.index().isAfter(index) || index.isAfter(last.index())) { return null; }
+    if (base.index().isAfter(index) || index.isAfter(last.index())) {
+      return null;
+    }
     for (int i = termStarts.size() - 1; i >= 0; i--) {
-      if (index.isAtLeast(termStarts.get(i).index())) { return new LogPosition(termStarts.get(i).term(), index); }
+      if (index.isAtLeast(termStarts.get(i).index())) {
+        return new LogPosition(termStarts.get(i).term(), index);
+      }
     }
     return new LogPosition(base.term(), index);
   }
@@ -37,7 +48,9 @@ public final class TermIndex {
   /** Returns the last position whose index and term both do not exceed those of {@code limit}. */
   @Nullable LogPosition findLastWithin(LogPosition limit) {
     LogIndex index = limit.index().min(last.index());
-    for (int i = termStarts.size() - 1; i >= 0 && termStarts.get(i).term().isAfter(limit.term()); i--) {
+    for (int i = termStarts.size() - 1;
+        i >= 0 && termStarts.get(i).term().isAfter(limit.term());
+        i--) {
       index = index.min(termStarts.get(i).index().previous());
     }
     LogPosition position = findPosition(index);
@@ -45,8 +58,13 @@ public final class TermIndex {
   }
 
   void append(LogPosition position) {
-    checkInvariant(position.index().equals(last.index().next()) && !last.term().isAfter(position.term()), "entries are consecutive and terms never decrease", position);
-    if (position.term().isAfter(last.term())) { termStarts.add(position); }
+    checkInvariant(
+        position.index().equals(last.index().next()) && !last.term().isAfter(position.term()),
+        "entries are consecutive and terms never decrease",
+        position);
+    if (position.term().isAfter(last.term())) {
+      termStarts.add(position);
+    }
     last = position;
   }
 

@@ -1,23 +1,23 @@
 package io.rejoindb.consensus.member;
 
-import io.rejoindb.consensus.rejoin.Announcer;
+import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.election.Campaign;
-import io.rejoindb.consensus.recovery.Coordinator;
-import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.replication.Follower;
-import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.leader.Leadership;
 import io.rejoindb.consensus.log.LogApplier;
-import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.recovery.LossDeclarations;
-import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.bootstrap.PlanActivation;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
-import java.util.Set;
+import io.rejoindb.consensus.recovery.Coordinator;
+import io.rejoindb.consensus.recovery.LossDeclarations;
+import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.replication.Follower;
+import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.state.ReplicaContext;
+import java.util.Set;
 
 /** A member that stores the log, and so can lead and coordinate. */
 public final class DataMember implements MemberBehavior {
@@ -46,15 +46,19 @@ public final class DataMember implements MemberBehavior {
     follower = new Follower(context, log);
     imageFetcher = new ImageFetcher(context, log, applier);
     campaign = new Campaign(context, log, standing, this::isWarm, leadership::startAfterElection);
-    coordinator = new Coordinator(context, log, standing, announcer, imageFetcher, leadership::startAfterRecovery);
+    coordinator =
+        new Coordinator(
+            context, log, standing, announcer, imageFetcher, leadership::startAfterRecovery);
     activation = new PlanActivation(context, log);
     declarations = new LossDeclarations(context, log);
   }
 
-  @Override public void onMessage(Peer sender, Envelope envelope) {
+  @Override
+  public void onMessage(Peer sender, Envelope envelope) {
     switch (envelope.message()) {
       case Message.Append append -> follower.onAppend(sender, envelope.term(), append);
-      case Message.AppendResponse response -> leadership.onAppendResponse(sender, envelope, response);
+      case Message.AppendResponse response ->
+          leadership.onAppendResponse(sender, envelope, response);
       case Message.VoteResponse response -> campaign.onVoteResponse(sender, envelope, response);
       case Message.TimeoutNow _ -> campaign.onTimeoutNow(envelope.term());
       case Message.SnapshotOffer offer -> imageFetcher.onSnapshotOffer(sender, offer);
@@ -63,13 +67,23 @@ public final class DataMember implements MemberBehavior {
     }
   }
 
-  @Override public void onReport(Report report) { activation.onReport(report); }
+  @Override
+  public void onReport(Report report) {
+    activation.onReport(report);
+  }
 
-  @Override public void onVoteGranted(Peer candidate, Message.VoteRequest request) { campaign.onVoteGranted(candidate, request); }
+  @Override
+  public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
+    campaign.onVoteGranted(candidate, request);
+  }
 
-  @Override public void advanceCommitIndex() { leadership.advanceCommitIndex(); }
+  @Override
+  public void advanceCommitIndex() {
+    leadership.advanceCommitIndex();
+  }
 
-  @Override public void review() {
+  @Override
+  public void review() {
     activation.completeActivation();
     log.pruneMemberships();
     declarations.review();
@@ -78,21 +92,36 @@ public final class DataMember implements MemberBehavior {
     leadership.review();
   }
 
-  @Override public void flush() {
+  @Override
+  public void flush() {
     follower.flush();
     LogIndex sentIndex = leadership.flush();
     applier.flush();
     log.evictEntries(sentIndex.min(applier.getSubmittedIndex()));
   }
 
-  @Override public void addFlags(Set<Report.Flag> flags) {
-    if (leadership.isLeading()) { flags.add(Report.Flag.LEADING); }
-    if (coordinator.isPreparing()) { flags.add(Report.Flag.PREPARING); }
-    if (standing.isMatching() && !context.isLeaving() && !context.isStorageStalled()) { flags.add(Report.Flag.CAN_COORDINATE); }
-    if (isWarm()) { flags.add(Report.Flag.WARM); }
+  @Override
+  public void addFlags(Set<Report.Flag> flags) {
+    if (leadership.isLeading()) {
+      flags.add(Report.Flag.LEADING);
+    }
+    if (coordinator.isPreparing()) {
+      flags.add(Report.Flag.PREPARING);
+    }
+    if (standing.isMatching() && !context.isLeaving() && !context.isStorageStalled()) {
+      flags.add(Report.Flag.CAN_COORDINATE);
+    }
+    if (isWarm()) {
+      flags.add(Report.Flag.WARM);
+    }
   }
 
-  boolean isApplyStalled() { return context.timers.isDue(applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * context.timing.storageTimeout()); }
+  boolean isApplyStalled() {
+    return context.timers.isDue(
+        applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * context.timing.storageTimeout());
+  }
 
-  private boolean isWarm() { return context.timers.now() >= context.timing.warmUpTime() && !applier.isLagging(); }
+  private boolean isWarm() {
+    return context.timers.now() >= context.timing.warmUpTime() && !applier.isLagging();
+  }
 }

@@ -1,14 +1,14 @@
 package io.rejoindb.consensus.member;
 
-import java.util.function.BooleanSupplier;
-import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.state.ReplicaContext;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the host when the membership's addresses or the leader that clients should use change. */
 final class HostNotifier {
@@ -24,11 +24,14 @@ final class HostNotifier {
     this.isServing = isServing;
   }
 
-  @Nullable LeaderHint getLeaderHint() { return leaderHint; }
+  @Nullable LeaderHint getLeaderHint() {
+    return leaderHint;
+  }
 
   void review() {
     MembershipEntry latest = log.findLatestMembership();
-    if (latest != null && (membership == null || !membership.position().equals(latest.position()))) {
+    if (latest != null
+        && (membership == null || !membership.position().equals(latest.position()))) {
       membership = latest;
       context.ports.network().setMembership(latest.membership());
     }
@@ -40,9 +43,13 @@ final class HostNotifier {
   }
 
   private @Nullable LeaderHint findLeaderHint() {
-    if (isServing.getAsBoolean()) { return new LeaderHint(context.getName(), context.identity.address(), context.getTerm()); }
+    if (isServing.getAsBoolean()) {
+      return new LeaderHint(context.getName(), context.identity.address(), context.getTerm());
+    }
     Peer leader = context.leaderContact.findLeader();
     Report report = leader == null ? null : context.peers.findReport(leader);
-    return leader == null || report == null ? null : new LeaderHint(leader.name(), report.address(), context.getTerm());
+    return leader == null || report == null
+        ? null
+        : new LeaderHint(leader.name(), report.address(), context.getTerm());
   }
 }

@@ -1,20 +1,20 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.recovery.Participant;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.CheckIn;
 import io.rejoindb.consensus.rejoin.Fencing;
-import io.rejoindb.consensus.port.LeaderHint;
-import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.consensus.log.LogView;
-import io.rejoindb.consensus.model.MemberKind;
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.recovery.Participant;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.model.Report;
-import java.util.Set;
 import io.rejoindb.consensus.rejoin.Standing;
-import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.state.ReplicaContext;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The parts that every kind of core has, and the order in which a pass runs them. */
 public final class Member {
@@ -38,14 +38,23 @@ public final class Member {
 
   public Member(ReplicaContext context, LogSummary summary) {
     this.context = context;
-    log = context.identity.kind() == MemberKind.WITNESS ? new WitnessLog(context.state) : new ReplicatedLog(context, summary);
+    log =
+        context.identity.kind() == MemberKind.WITNESS
+            ? new WitnessLog(context.state)
+            : new ReplicatedLog(context, summary);
     standing = new Standing(context, log);
     announcer = new Announcer(context, log, standing, this::addFlags);
-    data = context.ownsVolume() && log instanceof ReplicatedLog entries ? new DataMember(context, entries, standing, announcer) : null;
+    data =
+        context.ownsVolume() && log instanceof ReplicatedLog entries
+            ? new DataMember(context, entries, standing, announcer)
+            : null;
     if (data != null) {
       behavior = data;
     } else {
-      behavior = context.ownsVolume() && log instanceof WitnessLog position ? new WitnessMember(context, position) : new MemberBehavior() {};
+      behavior =
+          context.ownsVolume() && log instanceof WitnessLog position
+              ? new WitnessMember(context, position)
+              : new MemberBehavior() {};
     }
     participant = new Participant(context, log, announcer::createReport);
     fencing = new Fencing(context, log, standing);
@@ -53,12 +62,18 @@ public final class Member {
     notifier = new HostNotifier(context, log, this::isServing);
   }
 
-  public boolean isServing() { return data != null && data.leadership.isServing(); }
+  public boolean isServing() {
+    return data != null && data.leadership.isServing();
+  }
 
-  public @Nullable LeaderHint getLeaderHint() { return notifier.getLeaderHint(); }
+  public @Nullable LeaderHint getLeaderHint() {
+    return notifier.getLeaderHint();
+  }
 
   public void beginPass(long hostTime) {
-    if (context.timers.advanceTo(hostTime) && !context.isStopped()) { checkIn.begin(); }
+    if (context.timers.advanceTo(hostTime) && !context.isStopped()) {
+      checkIn.begin();
+    }
   }
 
   public void finishPass() {
@@ -69,16 +84,24 @@ public final class Member {
         context.timers.beginReview();
         checkIn.review();
       }
-      if (checkIn.isActive() || context.isStopped()) { return; }
+      if (checkIn.isActive() || context.isStopped()) {
+        return;
+      }
       behavior.advanceCommitIndex();
-      if (reviewDue) { review(); }
-      if (context.isStopped()) { return; }
+      if (reviewDue) {
+        review();
+      }
+      if (context.isStopped()) {
+        return;
+      }
       behavior.flush();
     } while (context.timers.isReviewDue() && ++reviewCount < MAX_REVIEW_COUNT);
   }
 
   private void review() {
-    context.setStorageStalled(context.timers.isDue(context.writes.getOldestSubmitTime() + context.timing.storageTimeout()) || (data != null && data.isApplyStalled()));
+    context.setStorageStalled(
+        context.timers.isDue(context.writes.getOldestSubmitTime() + context.timing.storageTimeout())
+            || (data != null && data.isApplyStalled()));
     standing.review();
     if (!context.isStopped()) {
       behavior.review();
@@ -90,6 +113,8 @@ public final class Member {
 
   private void addFlags(Set<Report.Flag> flags) {
     behavior.addFlags(flags);
-    if (participant.isPreparing()) { flags.add(Report.Flag.PREPARING); }
+    if (participant.isPreparing()) {
+      flags.add(Report.Flag.PREPARING);
+    }
   }
 }

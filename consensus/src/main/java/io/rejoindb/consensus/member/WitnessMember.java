@@ -1,21 +1,29 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.log.WitnessLog;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.replication.WitnessFollower;
-import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.state.ReplicaContext;
 
 /** A witness only follows. It never leads or coordinates. */
 final class WitnessMember implements MemberBehavior {
   private final WitnessFollower follower;
 
-  WitnessMember(ReplicaContext context, WitnessLog log) { this.follower = new WitnessFollower(context, log); }
-
-  @Override public void onMessage(Peer sender, Envelope envelope) {
-    if (envelope.message() instanceof Message.WitnessUpdate update) { follower.onUpdate(sender, envelope.term(), update); }
+  WitnessMember(ReplicaContext context, WitnessLog log) {
+    this.follower = new WitnessFollower(context, log);
   }
 
-  @Override public void flush() { follower.flush(); }
+  @Override
+  public void onMessage(Peer sender, Envelope envelope) {
+    if (envelope.message() instanceof Message.WitnessUpdate update) {
+      follower.onUpdate(sender, envelope.term(), update);
+    }
+  }
+
+  @Override
+  public void flush() {
+    follower.flush();
+  }
 }

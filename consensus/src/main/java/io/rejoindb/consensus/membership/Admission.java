@@ -1,18 +1,19 @@
 package io.rejoindb.consensus.membership;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.MemberName;
-import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Role;
-import io.rejoindb.consensus.model.Seat;
-import static java.util.Objects.requireNonNull;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Registers newcomers as learners. It never lets one displace a better copy, or twins thrash. */
 final class Admission {
@@ -31,29 +32,56 @@ final class Admission {
   @Nullable Progress findNewcomer(Seat seat) {
     Progress holder = followers.findHolder(seat);
     boolean occupied = holder == null ? followers.isAlive(seat) : holder.isResponsive();
-    if (occupied && !isDisplacementDue(seat)) { return null; }
+    if (occupied && !isDisplacementDue(seat)) {
+      return null;
+    }
     return followers.getAll().stream()
-        .filter(progress -> progress.getPeer().name().equals(seat.name()) && !progress.holds(seat) && progress.isResponsive() && (!occupied || progress.isCaughtUp()))
-        .max(Comparator.comparing((Progress progress) -> seat.isMatchedBy(progress.getReport().generations())).thenComparing(Progress::getMatchIndex))
+        .filter(progress ->
+            progress.getPeer().name().equals(seat.name())
+                && !progress.holds(seat)
+                && progress.isResponsive()
+                && (!occupied || progress.isCaughtUp()))
+        .max(
+            Comparator.comparing(
+                    (Progress progress) -> seat.isMatchedBy(progress.getReport().generations()))
+                .thenComparing(Progress::getMatchIndex))
         .orElse(null);
   }
 
   /** Adds the step that admits a newcomer to {@code seat}, if one is due. */
   void admitNewcomer(MembershipChange change, Seat seat) {
     Progress newcomer = findNewcomer(seat);
-    if (newcomer == null) { return; }
+    if (newcomer == null) {
+      return;
+    }
     Report report = newcomer.getReport();
-    Seat admitted = seat.admit(Role.LEARNER, requireNonNull(newcomer.getGeneration()), report.address());
-    String claim = "the volume lists generations " + report.generations() + " and its log ends at " + report.lastPosition();
-    if (change.tryStep(seat, admitted, 0, classifyVolume(seat, report), claim) && followers.isResponsive(seat)) {
+    Seat admitted =
+        seat.admit(Role.LEARNER, requireNonNull(newcomer.getGeneration()), report.address());
+    String claim =
+        "the volume lists generations "
+            + report.generations()
+            + " and its log ends at "
+            + report.lastPosition();
+    if (change.tryStep(seat, admitted, 0, classifyVolume(seat, report), claim)
+        && followers.isResponsive(seat)) {
       recordDisplacement(seat);
-      change.addEvent(ReplicaEvent.Kind.DISPLACED, seat.name(), "the responsive process at " + seat.address() + " gives way to the one at " + report.address());
+      change.addEvent(
+          ReplicaEvent.Kind.DISPLACED,
+          seat.name(),
+          "the responsive process at "
+              + seat.address()
+              + " gives way to the one at "
+              + report.address());
     }
   }
 
   private static ReplicaEvent.Kind classifyVolume(Seat seat, Report report) {
-    if (report.history() != null && seat.isMatchedBy(report.generations())) { return ReplicaEvent.Kind.JOINED_MATCHING; }
-    return report.history() == null || report.generations().size() == 1 ? ReplicaEvent.Kind.JOINED_EMPTY : ReplicaEvent.Kind.JOINED_STALE;
+    if (report.history() != null && seat.isMatchedBy(report.generations())) {
+      return ReplicaEvent.Kind.JOINED_MATCHING;
+    }
+    return report.history() == null || report.generations().size() == 1
+        ? ReplicaEvent.Kind.JOINED_EMPTY
+        : ReplicaEvent.Kind.JOINED_STALE;
   }
 
   private boolean isDisplacementDue(Seat seat) {
@@ -66,6 +94,12 @@ final class Admission {
     long maxDelay = context.timing.absenceTimeout();
     Displacement last = displacements.get(seat.name());
     boolean repeated = last != null && now - last.time() < 2 * maxDelay;
-    displacements.put(seat.name(), new Displacement(now, last != null && repeated ? Math.min(maxDelay, 2 * last.nextDelay()) : 4 * context.timing.electionTimeout()));
+    displacements.put(
+        seat.name(),
+        new Displacement(
+            now,
+            last != null && repeated
+                ? Math.min(maxDelay, 2 * last.nextDelay())
+                : 4 * context.timing.electionTimeout()));
   }
 }

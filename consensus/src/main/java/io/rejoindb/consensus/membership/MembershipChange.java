@@ -1,16 +1,17 @@
 package io.rejoindb.consensus.membership;
 
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.model.Seat;
 import java.util.Set;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 /** Collects single steps for one membership entry, each of which keeps a responsive quorum. */
 final class MembershipChange {
@@ -24,24 +25,44 @@ final class MembershipChange {
     this.membership = followers.getMembership();
   }
 
-  Membership getMembership() { return membership; }
-  List<ReplicaEvent> getEvents() { return events; }
-  boolean hasMoved(Seat seat) { return movedMembers.contains(seat.name()); }
+  Membership getMembership() {
+    return membership;
+  }
 
-  boolean isProposable() { return !events.isEmpty() && Quorum.isReached(membership, followers::isResponsive); }
+  List<ReplicaEvent> getEvents() {
+    return events;
+  }
+
+  boolean hasMoved(Seat seat) {
+    return movedMembers.contains(seat.name());
+  }
+
+  boolean isProposable() {
+    return !events.isEmpty() && Quorum.isReached(membership, followers::isResponsive);
+  }
 
   /** Replaces {@code seat} if {@code spareVoterCount} responsive voters beyond a quorum remain. */
-  boolean tryStep(Seat seat, Seat next, int spareVoterCount, ReplicaEvent.Kind kind, String detail) {
-    if (Quorum.countSpareVoters(membership.replaceSeat(seat.name(), next), followers::isResponsive) < spareVoterCount) { return false; }
+  boolean tryStep(
+      Seat seat, Seat next, int spareVoterCount, ReplicaEvent.Kind kind, String detail) {
+    if (Quorum.countSpareVoters(membership.replaceSeat(seat.name(), next), followers::isResponsive)
+        < spareVoterCount) {
+      return false;
+    }
     addStep(seat, next, kind, detail);
     return true;
   }
 
   void addStep(Seat seat, Seat next, ReplicaEvent.Kind kind, String detail) {
-    checkInvariant(movedMembers.add(seat.name()) && Math.abs(seat.role().ordinal() - next.role().ordinal()) <= 1, "a member moves one step in an entry", next);
+    checkInvariant(
+        movedMembers.add(seat.name())
+            && Math.abs(seat.role().ordinal() - next.role().ordinal()) <= 1,
+        "a member moves one step in an entry",
+        next);
     membership = membership.replaceSeat(seat.name(), next);
     addEvent(kind, seat.name(), detail + "; was " + seat + ", becomes " + next);
   }
 
-  void addEvent(ReplicaEvent.Kind kind, MemberName name, String detail) { events.add(new ReplicaEvent(kind, name, detail)); }
+  void addEvent(ReplicaEvent.Kind kind, MemberName name, String detail) {
+    events.add(new ReplicaEvent(kind, name, detail));
+  }
 }

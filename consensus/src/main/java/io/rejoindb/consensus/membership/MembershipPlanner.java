@@ -1,20 +1,20 @@
 package io.rejoindb.consensus.membership;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.consensus.model.Role;
-import io.rejoindb.consensus.model.Seat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
 public final class MembershipPlanner {
@@ -37,12 +37,22 @@ public final class MembershipPlanner {
     List<Seat> seats = followers.getMembership().seats();
     MembershipChange change = new MembershipChange(followers);
     for (Seat seat : seats) {
-      if (followers.isResponsive(seat) || !lastResponsiveTimes.containsKey(seat.name())) { lastResponsiveTimes.put(seat.name(), context.timers.now()); }
-      if (isPromotable(seat)) { change.addStep(seat, seat.withRole(Role.VOTER), ReplicaEvent.Kind.PROMOTED, "caught up"); }
+      if (followers.isResponsive(seat) || !lastResponsiveTimes.containsKey(seat.name())) {
+        lastResponsiveTimes.put(seat.name(), context.timers.now());
+      }
+      if (isPromotable(seat)) {
+        change.addStep(seat, seat.withRole(Role.VOTER), ReplicaEvent.Kind.PROMOTED, "caught up");
+      }
     }
     for (Seat seat : seats) {
-      if (!followers.isSelf(seat) && !change.hasMoved(seat) && !replacements.containsKey(seat.name())) { admission.admitNewcomer(change, seat); }
-      if (!followers.isSelf(seat) && !change.hasMoved(seat)) { planRemoval(change, seat); }
+      if (!followers.isSelf(seat)
+          && !change.hasMoved(seat)
+          && !replacements.containsKey(seat.name())) {
+        admission.admitNewcomer(change, seat);
+      }
+      if (!followers.isSelf(seat) && !change.hasMoved(seat)) {
+        planRemoval(change, seat);
+      }
     }
     if (change.isProposable()) {
       log.append(List.of(new MembershipEntry(log.getNextPosition(), change.getMembership())));
@@ -53,15 +63,19 @@ public final class MembershipPlanner {
   /** Returns whether the leader's own seat is due to change hands, which another leader must do. */
   public boolean isOwnSeatClaimed() {
     Seat seat = followers.getMembership().findSeat(context.getName());
-    return seat != null && (replacements.containsKey(seat.name()) || admission.findNewcomer(seat) != null);
+    return seat != null
+        && (replacements.containsKey(seat.name()) || admission.findNewcomer(seat) != null);
   }
 
   public RequestResult replaceMember(MemberName oldName, MemberName newName) {
     Membership membership = followers.getMembership();
     if (membership.findSeat(oldName) == null) {
-      return membership.findSeat(newName) != null ? RequestResult.accept(newName + " has a seat and " + oldName + " has none") : RequestResult.reject(oldName + " is not a member of the group");
+      return membership.findSeat(newName) != null
+          ? RequestResult.accept(newName + " has a seat and " + oldName + " has none")
+          : RequestResult.reject(oldName + " is not a member of the group");
     }
-    if (membership.findSeat(newName) != null || (replacements.containsValue(newName) && !newName.equals(replacements.get(oldName)))) {
+    if (membership.findSeat(newName) != null
+        || (replacements.containsValue(newName) && !newName.equals(replacements.get(oldName)))) {
       return RequestResult.reject(newName + " is a member of the group already");
     }
     replacements.put(oldName, newName);
@@ -70,15 +84,28 @@ public final class MembershipPlanner {
   }
 
   private boolean isPromotable(Seat seat) {
-    if (seat.role() != Role.LEARNER || replacements.containsKey(seat.name())) { return false; }
+    if (seat.role() != Role.LEARNER || replacements.containsKey(seat.name())) {
+      return false;
+    }
     Progress holder = followers.findHolder(seat);
-    return followers.isSelf(seat) || (holder != null && holder.isResponsive() && holder.isCaughtUp() && (seat.isWitness() || holder.getMatchIndex().isAtLeast(followers.getLatestMembership().index())));
+    return followers.isSelf(seat)
+        || (holder != null
+            && holder.isResponsive()
+            && holder.isCaughtUp()
+            && (seat.isWitness()
+                || holder.getMatchIndex().isAtLeast(followers.getLatestMembership().index())));
   }
 
   private void planRemoval(MembershipChange change, Seat seat) {
     MemberName replacement = replacements.get(seat.name());
     if (seat.isAbsent()) {
-      if (replacement != null && change.tryStep(seat, Seat.createAbsent(replacement, seat.kind()), 0, ReplicaEvent.Kind.MEMBER_REPLACED, "an administrator replaced it")) {
+      if (replacement != null
+          && change.tryStep(
+              seat,
+              Seat.createAbsent(replacement, seat.kind()),
+              0,
+              ReplicaEvent.Kind.MEMBER_REPLACED,
+              "an administrator replaced it")) {
         replacements.remove(seat.name());
       }
     } else if (replacement != null) {
@@ -93,19 +120,28 @@ public final class MembershipPlanner {
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
     long silentTime = context.timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
     if (silentTime >= context.timing.absenceTimeout()) {
-      stepDown(change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
-    } else if (context.state.getCurrent().declarations().stream().anyMatch(declaration -> declaration.appliesTo(seat))) {
+      stepDown(
+          change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
+    } else if (context.state.getCurrent().declarations().stream()
+        .anyMatch(declaration -> declaration.appliesTo(seat))) {
       stepDown(change, seat, 0, "declared lost");
     } else if (!seat.isWitness() && (seat.vacant() || context.peers.isGone(seat))) {
       stepDown(change, seat, 1, "its process is gone");
     }
   }
 
-  private static void stepDown(MembershipChange change, Seat seat, int spareVoterCount, String reason) {
+  private static void stepDown(
+      MembershipChange change, Seat seat, int spareVoterCount, String reason) {
     if (seat.isVoter()) {
-      change.tryStep(seat, seat.withRole(Role.LEARNER), spareVoterCount, ReplicaEvent.Kind.DEMOTED, reason);
+      change.tryStep(
+          seat, seat.withRole(Role.LEARNER), spareVoterCount, ReplicaEvent.Kind.DEMOTED, reason);
     } else {
-      change.tryStep(seat, seat.withRole(Role.ABSENT), spareVoterCount, ReplicaEvent.Kind.MARKED_ABSENT, reason);
+      change.tryStep(
+          seat,
+          seat.withRole(Role.ABSENT),
+          spareVoterCount,
+          ReplicaEvent.Kind.MARKED_ABSENT,
+          reason);
     }
   }
 }

@@ -1,20 +1,20 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.status.RecoveryObstacle;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.rejoin.Standing;
-import io.rejoindb.consensus.model.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from the current reports whether this process may start a Prepare. */
 final class Assessor {
@@ -31,16 +31,27 @@ final class Assessor {
     this.precedence = new Precedence(context);
   }
 
-  void onLeaderHeard() { precedence.reset(); }
-
-  void addWatermark(Watermark watermark) {
-    watermarks.merge(watermark.historyId(), watermark, (known, added) -> added.position().isAfter(known.position()) ? added : known);
+  void onLeaderHeard() {
+    precedence.reset();
   }
 
-  /** Returns why this process does not prepare now, or null. It may start a log copy or fence zombies. */
+  void addWatermark(Watermark watermark) {
+    watermarks.merge(
+        watermark.historyId(),
+        watermark,
+        (known, added) -> added.position().isAfter(known.position()) ? added : known);
+  }
+
+  /**
+   * Returns why this process does not prepare now, or null. It may start a log copy or fence
+   * zombies.
+   */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
     RecoveryObstacle obstacle = precedence.findCompetitor(evidence);
-    if (obstacle == null) { obstacle = standing.isMatching() ? findCoordinatorObstacle(evidence) : explainNonMatching(evidence); }
+    if (obstacle == null) {
+      obstacle =
+          standing.isMatching() ? findCoordinatorObstacle(evidence) : explainNonMatching(evidence);
+    }
     if (obstacle != null) {
       precedence.markBlocked();
       return obstacle;
@@ -52,26 +63,43 @@ final class Assessor {
     Optional<PeerTable.PeerReport> better = evidence.findBetterLog();
     if (better.isPresent()) {
       imageFetcher.copyLog(better.get().peer());
-      return new RecoveryObstacle(RecoveryObstacle.Kind.IN_PROGRESS, List.of(better.get().name()), "copying the more up-to-date log of " + better.get().peer());
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.IN_PROGRESS,
+          List.of(better.get().name()),
+          "copying the more up-to-date log of " + better.get().peer());
     }
     for (PeerTable.PeerReport other : evidence.getAll()) {
       if (evidence.isSuperseded(other)) {
-        context.send(other.peer(), new Message.Supersession(evidence.getLatest(), false, evidence.getOwn().report().lastPosition()));
+        context.send(
+            other.peer(),
+            new Message.Supersession(
+                evidence.getLatest(), false, evidence.getOwn().report().lastPosition()));
       }
     }
-    boolean mayUseWitness = context.timers.isDue(context.leaderContact.getLossTime() + context.timing.witnessDelay());
+    boolean mayUseWitness =
+        context.timers.isDue(context.leaderContact.getLossTime() + context.timing.witnessDelay());
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
     for (Watermark watermark : watermarks.values()) {
-      if (obstacle == null) { obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark); }
+      if (obstacle == null) {
+        obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark);
+      }
     }
     return obstacle;
   }
 
   private static RecoveryObstacle explainNonMatching(Evidence evidence) {
-    List<MemberName> coordinators = evidence.getAll().stream().filter(other -> other.report().has(Report.Flag.CAN_COORDINATE)).map(PeerTable.PeerReport::name).toList();
-    String detail = "this volume does not match the membership at " + evidence.getLatest().position();
+    List<MemberName> coordinators =
+        evidence.getAll().stream()
+            .filter(other -> other.report().has(Report.Flag.CAN_COORDINATE))
+            .map(PeerTable.PeerReport::name)
+            .toList();
+    String detail =
+        "this volume does not match the membership at " + evidence.getLatest().position();
     return coordinators.isEmpty()
-        ? new RecoveryObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES, evidence.listMembers(seat -> !seat.isWitness()), detail + ", and no matching volume has reported")
+        ? new RecoveryObstacle(
+            RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES,
+            evidence.listMembers(seat -> !seat.isWitness()),
+            detail + ", and no matching volume has reported")
         : new RecoveryObstacle(RecoveryObstacle.Kind.YIELDING, coordinators, detail);
   }
 }

@@ -1,28 +1,29 @@
 package io.rejoindb.consensus.recovery;
 
-import io.rejoindb.consensus.rejoin.Announcer;
-import java.util.function.Consumer;
-import java.time.Duration;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.replication.ImageFetcher;
-import java.util.List;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.status.RecoveryObstacle;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.rejoin.Announcer;
+import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.RequestResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a recovery: Probe, Prepare, then M. Reports only choose the moment and the participants.
@@ -56,7 +57,13 @@ public final class Coordinator {
   private long retryTime = Timers.LONG_AGO;
   private int failureCount;
 
-  public Coordinator(ReplicaContext context, ReplicatedLog log, Standing standing, Announcer announcer, ImageFetcher imageFetcher, Consumer<Membership> onPrepared) {
+  public Coordinator(
+      ReplicaContext context,
+      ReplicatedLog log,
+      Standing standing,
+      Announcer announcer,
+      ImageFetcher imageFetcher,
+      Consumer<Membership> onPrepared) {
     this.context = context;
     this.log = log;
     this.announcer = announcer;
@@ -66,17 +73,25 @@ public final class Coordinator {
     context.addRoleReset(this::cancelRound);
   }
 
-  public boolean isPreparing() { return prepare != null; }
+  public boolean isPreparing() {
+    return prepare != null;
+  }
 
-  public @Nullable RecoveryObstacle getObstacle() { return obstacle; }
+  public @Nullable RecoveryObstacle getObstacle() {
+    return obstacle;
+  }
 
   public RequestResult forceRecover() {
     Evidence evidence = gatherEvidence();
-    return evidence == null ? RequestResult.reject(context.getName() + " has no log to recover from") : forcedRecovery.start(evidence);
+    return evidence == null
+        ? RequestResult.reject(context.getName() + " has no log to recover from")
+        : forcedRecovery.start(evidence);
   }
 
   public void onPromise(Peer peer, Term term, Message.Promise promise) {
-    if (prepare != null) { prepare.onPromise(peer, term, promise.report()); }
+    if (prepare != null) {
+      prepare.onPromise(peer, term, promise.report());
+    }
   }
 
   public void review() {
@@ -96,23 +111,47 @@ public final class Coordinator {
   private @Nullable Evidence gatherEvidence() {
     History history = context.getHistory();
     MembershipEntry latest = log.findLatestMembership();
-    if (history == null || latest == null || log.isInstalling() || latest.membership().findSeat(context.getName()) == null) { return null; }
+    if (history == null
+        || latest == null
+        || log.isInstalling()
+        || latest.membership().findSeat(context.getName()) == null) {
+      return null;
+    }
     Report own = announcer.createReport();
     return own.hasHistory(history) && own.generation().equals(context.getGeneration())
-        ? new Evidence(history, latest, new PeerTable.PeerReport(context.getSelf(), own), context.peers.listRecentReports()) : null;
+        ? new Evidence(
+            history,
+            latest,
+            new PeerTable.PeerReport(context.getSelf(), own),
+            context.peers.listRecentReports())
+        : null;
   }
 
   private void assess() {
     Evidence evidence = gatherEvidence();
     if (evidence == null) {
       probe = null;
-      setObstacle(log.findLatestMembership() == null
-          ? new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "the volume holds no membership")
-          : new RecoveryObstacle(RecoveryObstacle.Kind.YIELDING, List.of(), "this process has no seat, or is writing to its volume"));
+      setObstacle(
+          log.findLatestMembership() == null
+              ? new RecoveryObstacle(
+                  RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "the volume holds no membership")
+              : new RecoveryObstacle(
+                  RecoveryObstacle.Kind.YIELDING,
+                  List.of(),
+                  "this process has no seat, or is writing to its volume"));
       return;
     }
-    RecoveryObstacle found = forcedRecovery.isActive() ? forcedRecovery.findObstacle(evidence) : assessor.findObstacle(evidence);
-    setObstacle(found != null ? found : new RecoveryObstacle(RecoveryObstacle.Kind.IN_PROGRESS, List.of(), "this member coordinates the recovery"));
+    RecoveryObstacle found =
+        forcedRecovery.isActive()
+            ? forcedRecovery.findObstacle(evidence)
+            : assessor.findObstacle(evidence);
+    setObstacle(
+        found != null
+            ? found
+            : new RecoveryObstacle(
+                RecoveryObstacle.Kind.IN_PROGRESS,
+                List.of(),
+                "this member coordinates the recovery"));
     if (found != null || context.isLeaving() || context.isStorageStalled()) {
       probe = null;
     } else if (context.timers.isDue(retryTime)) {
@@ -121,18 +160,28 @@ public final class Coordinator {
   }
 
   private ProbeRound startProbe() {
-    ProbeRound round = new ProbeRound(announcer.drawProbeNumber(), context.timers.now() + getRoundTimeout());
+    ProbeRound round =
+        new ProbeRound(announcer.drawProbeNumber(), context.timers.now() + getRoundTimeout());
     probe = round;
-    context.ports.watermarks().fetchWatermarks(Duration.ofNanos(context.timing.electionTimeout()), watermarks -> {
-      watermarks.forEach(assessor::addWatermark);
-      round.hasWatermarks = true;
-      context.timers.requestReview();
-    });
+    context
+        .ports
+        .watermarks()
+        .fetchWatermarks(
+            Duration.ofNanos(context.timing.electionTimeout()),
+            watermarks -> {
+              watermarks.forEach(assessor::addWatermark);
+              round.hasWatermarks = true;
+              context.timers.requestReview();
+            });
     return round;
   }
 
   private void continueProbe(ProbeRound round, Evidence evidence) {
-    if (round.hasWatermarks && evidence.getValid().stream().allMatch(other -> other.equals(evidence.getOwn()) || context.peers.hasAnswered(other.peer(), round.number))) {
+    if (round.hasWatermarks
+        && evidence.getValid().stream()
+            .allMatch(other ->
+                other.equals(evidence.getOwn())
+                    || context.peers.hasAnswered(other.peer(), round.number))) {
       prepare = new PrepareRound(context, evidence, getRoundTimeout());
     } else if (context.timers.isDue(round.deadline)) {
       failRound();
@@ -155,26 +204,60 @@ public final class Coordinator {
 
   private void appendMembership(PrepareRound round) {
     Evidence evidence = round.getEvidence();
-    checkInvariant(log.getLastPosition().equals(evidence.getOwn().report().lastPosition()), "the log is the one that was prepared", log.getLastPosition());
+    checkInvariant(
+        log.getLastPosition().equals(evidence.getOwn().report().lastPosition()),
+        "the log is the one that was prepared",
+        log.getLastPosition());
     boolean forced = forcedRecovery.isActive();
     forcedRecovery.finish();
-    Membership membership = forced ? RecoveryMembership.createForced(evidence, round::getNewGeneration) : new RecoveryMembership(evidence).create(round::getNewGeneration);
-    if (!forced) { emitStandIns(evidence, membership); }
-    context.emitEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED, "at " + log.getNextPosition() + ": " + membership);
+    Membership membership =
+        forced
+            ? RecoveryMembership.createForced(evidence, round::getNewGeneration)
+            : new RecoveryMembership(evidence).create(round::getNewGeneration);
+    if (!forced) {
+      emitStandIns(evidence, membership);
+    }
+    context.emitEvent(
+        ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED,
+        "at " + log.getNextPosition() + ": " + membership);
     onPrepared.accept(membership);
   }
 
   private void emitStandIns(Evidence evidence, Membership membership) {
-    evidence.listMissingMembers().forEach(name -> context.emitEvent(ReplicaEvent.Kind.RECOVERY_USED_WITNESS, name, "a witness stood in for its report"));
-    evidence.listMembers(evidence::isDeclaredLost).forEach(name -> context.emitEvent(ReplicaEvent.Kind.RECOVERY_USED_DECLARATION, name, "declare-lost stood in for its report"));
-    membership.seats().stream().filter(Seat::isPlaceholder).forEach(seat -> context.emitEvent(ReplicaEvent.Kind.RECOVERY_USED_PLACEHOLDER, seat.name(), "its seat is a placeholder"));
+    evidence
+        .listMissingMembers()
+        .forEach(name ->
+            context.emitEvent(
+                ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
+                name,
+                "a witness stood in for its report"));
+    evidence
+        .listMembers(evidence::isDeclaredLost)
+        .forEach(name ->
+            context.emitEvent(
+                ReplicaEvent.Kind.RECOVERY_USED_DECLARATION,
+                name,
+                "declare-lost stood in for its report"));
+    membership.seats().stream()
+        .filter(Seat::isPlaceholder)
+        .forEach(seat ->
+            context.emitEvent(
+                ReplicaEvent.Kind.RECOVERY_USED_PLACEHOLDER,
+                seat.name(),
+                "its seat is a placeholder"));
   }
 
-  private long getRoundTimeout() { return (2 * context.timing.electionTimeout()) << Math.min(failureCount, MAX_BACKOFF_EXPONENT); }
+  private long getRoundTimeout() {
+    return (2 * context.timing.electionTimeout()) << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
+  }
 
   private void failRound() {
     cancelRound();
-    retryTime = context.timers.now() + context.drawBackoff(context.timing.heartbeatInterval() << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
+    retryTime =
+        context.timers.now()
+            + context.drawBackoff(
+                context.timing.heartbeatInterval()
+                    << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
     context.timers.scheduleReview(retryTime);
   }
 
@@ -184,9 +267,14 @@ public final class Coordinator {
   }
 
   private void setObstacle(RecoveryObstacle found) {
-    boolean changed = obstacle == null || obstacle.kind() != found.kind() || !obstacle.members().equals(found.members());
+    boolean changed =
+        obstacle == null
+            || obstacle.kind() != found.kind()
+            || !obstacle.members().equals(found.members());
     obstacle = found;
-    if (changed && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS && found.kind() != RecoveryObstacle.Kind.YIELDING) {
+    if (changed
+        && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS
+        && found.kind() != RecoveryObstacle.Kind.YIELDING) {
       context.emitEvent(ReplicaEvent.Kind.RECOVERY_WAITING, found.detail());
     }
   }

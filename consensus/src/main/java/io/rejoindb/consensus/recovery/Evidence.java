@@ -1,25 +1,25 @@
 package io.rejoindb.consensus.recovery;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.rejoindb.consensus.model.History;
-import java.util.List;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.rejoindb.consensus.state.PeerTable;
-import java.util.function.Predicate;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.state.PeerTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The reports that a coordinator has, sorted by what they mean under K, the latest membership in its
- * own log.
+ * The reports that a coordinator has, sorted by what they mean under K, the latest membership in
+ * its own log.
  */
 final class Evidence {
   private final History history;
@@ -28,7 +28,11 @@ final class Evidence {
   private final List<PeerTable.PeerReport> all = new ArrayList<>();
   private final List<PeerTable.PeerReport> valid = new ArrayList<>();
 
-  Evidence(History history, MembershipEntry latest, PeerTable.PeerReport own, List<PeerTable.PeerReport> others) {
+  Evidence(
+      History history,
+      MembershipEntry latest,
+      PeerTable.PeerReport own,
+      List<PeerTable.PeerReport> others) {
     this.history = history;
     this.latest = latest;
     this.own = own;
@@ -38,44 +42,70 @@ final class Evidence {
     others.stream().filter(this::isValid).forEach(valid::add);
   }
 
-  History getHistory() { return history; }
-  MembershipEntry getLatest() { return latest; }
-  Membership getMembership() { return latest.membership(); }
-  PeerTable.PeerReport getOwn() { return own; }
+  History getHistory() {
+    return history;
+  }
+
+  MembershipEntry getLatest() {
+    return latest;
+  }
+
+  Membership getMembership() {
+    return latest.membership();
+  }
+
+  PeerTable.PeerReport getOwn() {
+    return own;
+  }
 
   /** Returns every report, the coordinator's first, with those of zombies and donors. */
-  List<PeerTable.PeerReport> getAll() { return all; }
+  List<PeerTable.PeerReport> getAll() {
+    return all;
+  }
 
   /** Returns the reports that count as a member's, the coordinator's first. */
-  List<PeerTable.PeerReport> getValid() { return valid; }
+  List<PeerTable.PeerReport> getValid() {
+    return valid;
+  }
 
   boolean isSuperseded(PeerTable.PeerReport other) {
     Report report = other.report();
-    return report.hasHistory(history) && latest.supersedes(other.name(), report.generations(), report.admittedAt());
+    return report.hasHistory(history)
+        && latest.supersedes(other.name(), report.generations(), report.admittedAt());
   }
 
   private boolean isValid(PeerTable.PeerReport other) {
     Report report = other.report();
     Seat seat = getMembership().findSeat(other.name());
-    return seat != null && seat.kind() == report.kind() && report.volumeUse() != VolumeUse.DONOR
+    return seat != null
+        && seat.kind() == report.kind()
+        && report.volumeUse() != VolumeUse.DONOR
         && (report.history() == null || report.hasHistory(history))
-        && !report.has(Report.Flag.LEAVING) && !report.has(Report.Flag.STALLED) && !isSuperseded(other);
+        && !report.has(Report.Flag.LEAVING)
+        && !report.has(Report.Flag.STALLED)
+        && !isSuperseded(other);
   }
 
-  boolean isMatching(Seat seat, Report report) { return report.hasHistory(history) && seat.isMatchedBy(report.generations()); }
+  boolean isMatching(Seat seat, Report report) {
+    return report.hasHistory(history) && seat.isMatchedBy(report.generations());
+  }
 
   /** Returns the process that M names for {@code seat}: the coordinator, else the best one. */
   PeerTable.@Nullable PeerReport findReporter(Seat seat) {
-    return valid.stream().filter(other -> other.name().equals(seat.name()))
-        .max(Comparator.comparing((PeerTable.PeerReport other) -> other.equals(own))
-            .thenComparing(other -> other.report().has(Report.Flag.PROVEN))
-            .thenComparing(other -> isMatching(seat, other.report()))
-            .thenComparing(other -> other.report().volumeUse() == VolumeUse.OWN)
-            .thenComparing(other -> other.report().lastPosition()))
+    return valid.stream()
+        .filter(other -> other.name().equals(seat.name()))
+        .max(
+            Comparator.comparing((PeerTable.PeerReport other) -> other.equals(own))
+                .thenComparing(other -> other.report().has(Report.Flag.PROVEN))
+                .thenComparing(other -> isMatching(seat, other.report()))
+                .thenComparing(other -> other.report().volumeUse() == VolumeUse.OWN)
+                .thenComparing(other -> other.report().lastPosition()))
         .orElse(null);
   }
 
-  boolean isHeard(Seat seat) { return findReporter(seat) != null; }
+  boolean isHeard(Seat seat) {
+    return findReporter(seat) != null;
+  }
 
   boolean hasMatchingVolume(Seat seat) {
     PeerTable.PeerReport reporter = findReporter(seat);
@@ -93,25 +123,41 @@ final class Evidence {
    * majority, so that a withdrawn declaration cannot come back on rolled-back volumes.
    */
   boolean isDeclaredLost(Seat seat) {
-    int holderCount = getMembership().countSeats(holder -> {
-      PeerTable.PeerReport reporter = findReporter(holder);
-      return !holder.isWitness() && reporter != null && reporter.report().declarations().stream().anyMatch(declaration -> declaration.appliesTo(seat));
-    });
+    int holderCount =
+        getMembership()
+            .countSeats(holder -> {
+              PeerTable.PeerReport reporter = findReporter(holder);
+              return !holder.isWitness()
+                  && reporter != null
+                  && reporter.report().declarations().stream()
+                      .anyMatch(declaration -> declaration.appliesTo(seat));
+            });
     return !isHeard(seat) && holderCount >= Quorum.getDataMajority(getMembership());
   }
 
   /** Returns the data members that may hold an acknowledged write and are not accounted for. */
-  List<MemberName> listMissingMembers() { return listMembers(seat -> !seat.isWitness() && !seat.isAbsent() && !isHeard(seat) && !isDeclaredLost(seat)); }
+  List<MemberName> listMissingMembers() {
+    return listMembers(
+        seat -> !seat.isWitness() && !seat.isAbsent() && !isHeard(seat) && !isDeclaredLost(seat));
+  }
 
-  List<MemberName> listMembers(Predicate<Seat> predicate) { return getMembership().seats().stream().filter(predicate).map(Seat::name).toList(); }
+  List<MemberName> listMembers(Predicate<Seat> predicate) {
+    return getMembership().seats().stream().filter(predicate).map(Seat::name).toList();
+  }
 
-  /** Returns the most up-to-date log of this history among the reports that satisfy {@code filter}. */
+  /**
+   * Returns the most up-to-date log of this history among the reports that satisfy {@code filter}.
+   */
   Optional<PeerTable.PeerReport> findBestLog(Predicate<PeerTable.PeerReport> filter) {
-    return all.stream().filter(other -> other.report().hasHistory(history) && filter.test(other)).max(Comparator.comparing(other -> other.report().lastPosition()));
+    return all.stream()
+        .filter(other -> other.report().hasHistory(history) && filter.test(other))
+        .max(Comparator.comparing(other -> other.report().lastPosition()));
   }
 
   /** Returns a data volume whose log is more up to date than the coordinator's. */
   Optional<PeerTable.PeerReport> findBetterLog() {
-    return findBestLog(other -> other.report().kind() == MemberKind.DATA && other.report().lastPosition().isAfter(own.report().lastPosition()));
+    return findBestLog(other ->
+        other.report().kind() == MemberKind.DATA
+            && other.report().lastPosition().isAfter(own.report().lastPosition()));
   }
 }

@@ -2,18 +2,18 @@ package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
-import java.util.List;
 import io.rejoindb.consensus.model.MemberName;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.consensus.state.Timers;
-import io.rejoindb.consensus.model.VolumeUse;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rule 5's last resort: a new history from this process's log. The intent is never persisted, so
@@ -23,41 +23,78 @@ final class ForcedRecovery {
   private final ReplicaContext context;
   private long startTime = Timers.NEVER;
 
-  ForcedRecovery(ReplicaContext context) { this.context = context; }
+  ForcedRecovery(ReplicaContext context) {
+    this.context = context;
+  }
 
-  boolean isActive() { return startTime != Timers.NEVER; }
+  boolean isActive() {
+    return startTime != Timers.NEVER;
+  }
 
-  void finish() { startTime = Timers.NEVER; }
+  void finish() {
+    startTime = Timers.NEVER;
+  }
 
   RequestResult start(Evidence evidence) {
-    if (isActive()) { return RequestResult.accept("a forced recovery is in progress"); }
-    if (evidence.getAll().stream().anyMatch(other -> other.report().leader() != null)) { return RequestResult.reject("the group has a leader"); }
-    Optional<PeerTable.PeerReport> better = evidence.findBetterLog().filter(other -> other.report().volumeUse() == VolumeUse.OWN);
-    if (better.isPresent()) { return RequestResult.reject(better.get().name() + " has a more up-to-date log"); }
+    if (isActive()) {
+      return RequestResult.accept("a forced recovery is in progress");
+    }
+    if (evidence.getAll().stream().anyMatch(other -> other.report().leader() != null)) {
+      return RequestResult.reject("the group has a leader");
+    }
+    Optional<PeerTable.PeerReport> better =
+        evidence.findBetterLog().filter(other -> other.report().volumeUse() == VolumeUse.OWN);
+    if (better.isPresent()) {
+      return RequestResult.reject(better.get().name() + " has a more up-to-date log");
+    }
     RecoveryObstacle obstacle = findTooFewMembers(evidence);
-    if (obstacle != null) { return RequestResult.reject(obstacle.detail()); }
-    History successor = evidence.getHistory().createSuccessor(HistoryId.draw(context.ports.random()));
+    if (obstacle != null) {
+      return RequestResult.reject(obstacle.detail());
+    }
+    History successor =
+        evidence.getHistory().createSuccessor(HistoryId.draw(context.ports.random()));
     context.resetRoles();
-    context.state.update(context.state.getCurrent().withHistory(successor).withDeclarations(List.of()));
+    context.state.update(
+        context.state.getCurrent().withHistory(successor).withDeclarations(List.of()));
     startTime = context.timers.now();
-    String detail = "history " + successor.id() + " of epoch " + successor.epoch() + " starts from position " + evidence.getOwn().report().lastPosition();
+    String detail =
+        "history "
+            + successor.id()
+            + " of epoch "
+            + successor.epoch()
+            + " starts from position "
+            + evidence.getOwn().report().lastPosition();
     context.emitEvent(ReplicaEvent.Kind.FORCED_RECOVERY, detail);
     return RequestResult.accept(detail);
   }
 
   /** Waits for the others to set their data aside: for a majority, and briefly for the rest. */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
-    List<MemberName> pending = evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
+    List<MemberName> pending =
+        evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
     if (!pending.isEmpty() && !context.timers.isDue(startTime + context.timing.witnessDelay())) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.IN_PROGRESS, pending, "the forced recovery waits for " + pending + " to set their data aside");
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.IN_PROGRESS,
+          pending,
+          "the forced recovery waits for " + pending + " to set their data aside");
     }
     return findTooFewMembers(evidence);
   }
 
   private static @Nullable RecoveryObstacle findTooFewMembers(Evidence evidence) {
-    int usableCount = evidence.getMembership().countSeats(seat -> !seat.isWitness() && evidence.hasUsableVolume(seat));
+    int usableCount =
+        evidence
+            .getMembership()
+            .countSeats(seat -> !seat.isWitness() && evidence.hasUsableVolume(seat));
     int majority = Quorum.getDataMajority(evidence.getMembership());
-    return usableCount >= majority ? null : new RecoveryObstacle(RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, evidence.listMembers(seat -> !seat.isWitness() && !evidence.hasUsableVolume(seat)),
-        usableCount + " members run on their own or an empty volume, and " + majority + " are needed");
+    return usableCount >= majority
+        ? null
+        : new RecoveryObstacle(
+            RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+            evidence.listMembers(seat -> !seat.isWitness() && !evidence.hasUsableVolume(seat)),
+            usableCount
+                + " members run on their own or an empty volume, and "
+                + majority
+                + " are needed");
   }
 }

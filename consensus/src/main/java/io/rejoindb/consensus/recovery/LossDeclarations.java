@@ -1,20 +1,23 @@
 package io.rejoindb.consensus.recovery;
 
-import java.util.ArrayList;
-import io.rejoindb.consensus.model.DurableState;
-import io.rejoindb.consensus.model.Generation;
-import java.util.List;
-import io.rejoindb.consensus.log.LogView;
-import io.rejoindb.consensus.model.LossDeclaration;
-import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.consensus.model.Seat;
 import static java.util.Objects.requireNonNull;
 
-/** Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from. */
+import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from.
+ */
 public final class LossDeclarations {
   private final ReplicaContext context;
   private final LogView log;
@@ -25,15 +28,27 @@ public final class LossDeclarations {
   }
 
   public RequestResult declareLost(LossDeclaration declaration) {
-    if (declaration.name().equals(context.getName()) || isHeard(declaration)) { return RequestResult.reject(declaration.name() + " is running"); }
-    if (isObsolete(declaration)) { return RequestResult.reject("generation " + declaration.generation() + " of " + declaration.name() + " no longer has a seat"); }
+    if (declaration.name().equals(context.getName()) || isHeard(declaration)) {
+      return RequestResult.reject(declaration.name() + " is running");
+    }
+    if (isObsolete(declaration)) {
+      return RequestResult.reject(
+          "generation "
+              + declaration.generation()
+              + " of "
+              + declaration.name()
+              + " no longer has a seat");
+    }
     DurableState current = context.state.getCurrent();
     if (!current.declarations().contains(declaration)) {
       List<LossDeclaration> declarations = new ArrayList<>(current.declarations());
       declarations.removeIf(earlier -> earlier.name().equals(declaration.name()));
       declarations.add(declaration);
       context.state.update(current.withDeclarations(declarations));
-      context.emitEvent(ReplicaEvent.Kind.DECLARED_LOST, declaration.name(), "generation " + declaration.generation());
+      context.emitEvent(
+          ReplicaEvent.Kind.DECLARED_LOST,
+          declaration.name(),
+          "generation " + declaration.generation());
     }
     return RequestResult.accept(declaration.name() + " is declared lost");
   }
@@ -41,22 +56,37 @@ public final class LossDeclarations {
   public void review() {
     DurableState current = context.state.getCurrent();
     if (!current.declarations().isEmpty()) {
-      List<LossDeclaration> retained = current.declarations().stream().filter(declaration -> !isObsolete(declaration) && !isHeard(declaration)).toList();
-      if (retained.size() < current.declarations().size()) { context.state.update(current.withDeclarations(retained)); }
+      List<LossDeclaration> retained =
+          current.declarations().stream()
+              .filter(declaration -> !isObsolete(declaration) && !isHeard(declaration))
+              .toList();
+      if (retained.size() < current.declarations().size()) {
+        context.state.update(current.withDeclarations(retained));
+      }
     }
   }
 
   private boolean isHeard(LossDeclaration declaration) {
-    return context.peers.listRecentReports().stream().anyMatch(other -> other.name().equals(declaration.name())
-        && other.report().generation().equals(declaration.generation().id()) && !other.report().has(Report.Flag.STALLED));
+    return context.peers.listRecentReports().stream()
+        .anyMatch(other ->
+            other.name().equals(declaration.name())
+                && other.report().generation().equals(declaration.generation().id())
+                && !other.report().has(Report.Flag.STALLED));
   }
 
   private boolean isObsolete(LossDeclaration declaration) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed == null) { return false; }
+    if (committed == null) {
+      return false;
+    }
     Seat seat = committed.membership().findSeat(declaration.name());
-    if (seat == null) { return requireNonNull(log.findLatestMembership()).membership().findSeat(declaration.name()) == null; }
+    if (seat == null) {
+      return requireNonNull(log.findLatestMembership()).membership().findSeat(declaration.name())
+          == null;
+    }
     Generation generation = seat.generation();
-    return generation != null && (generation.number() > declaration.generation().number() || (seat.isAbsent() && declaration.appliesTo(seat)));
+    return generation != null
+        && (generation.number() > declaration.generation().number()
+            || (seat.isAbsent() && declaration.appliesTo(seat)));
   }
 }

@@ -1,16 +1,16 @@
 package io.rejoindb.consensus.recovery;
 
-import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.model.Report;
-import java.util.function.Supplier;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a coordinator's Prepare. Data members, witnesses and refused processes answer alike. */
 public final class Participant {
@@ -30,22 +30,39 @@ public final class Participant {
 
   /** Returns whether the coordinator that has this process's promise is still at work. */
   public boolean isPreparing() {
-    return grant != null && grant.term().equals(context.getTerm()) && !context.leaderContact.hasLeader() && !context.timers.isDue(lastPrepareTime + context.timing.electionTimeout());
+    return grant != null
+        && grant.term().equals(context.getTerm())
+        && !context.leaderContact.hasLeader()
+        && !context.timers.isDue(lastPrepareTime + context.timing.electionTimeout());
   }
 
   public void onPrepare(Peer coordinator, Envelope envelope, Message.Prepare prepare) {
     Grant requested = new Grant(coordinator, envelope.term());
     if (!requested.equals(grant)) {
-      boolean acceptable = envelope.term().isAfter(context.getTerm()) && prepare.generation().equals(context.getGeneration())
-          && !log.getLastPosition().isAfter(prepare.lastPosition()) && !context.leaderContact.hasLeader();
-      if (!acceptable) { return; }
+      boolean acceptable =
+          envelope.term().isAfter(context.getTerm())
+              && prepare.generation().equals(context.getGeneration())
+              && !log.getLastPosition().isAfter(prepare.lastPosition())
+              && !context.leaderContact.hasLeader();
+      if (!acceptable) {
+        return;
+      }
       grant = requested;
       context.promiseTerm(envelope.term(), envelope.generation());
-      context.emitEvent(ReplicaEvent.Kind.RECOVERY_PROMISED, "term " + envelope.term() + " to " + coordinator + "; opened generation " + context.getGeneration());
+      context.emitEvent(
+          ReplicaEvent.Kind.RECOVERY_PROMISED,
+          "term "
+              + envelope.term()
+              + " to "
+              + coordinator
+              + "; opened generation "
+              + context.getGeneration());
     }
     lastPrepareTime = context.timers.now();
     context.writes.runWhenDurable(() -> {
-      if (context.getTerm().equals(requested.term())) { context.send(coordinator, new Message.Promise(createReport.get())); }
+      if (context.getTerm().equals(requested.term())) {
+        context.send(coordinator, new Message.Promise(createReport.get()));
+      }
     });
   }
 }

@@ -1,20 +1,21 @@
 package io.rejoindb.consensus.recovery;
 
-import java.util.Comparator;
-import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.History;
-import java.util.List;
 import io.rejoindb.consensus.model.Membership;
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.status.RecoveryObstacle;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.model.VolumeUse;
-import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a recovery is needed at all, and whether this process is the one to coordinate it. */
 final class Precedence {
@@ -25,7 +26,9 @@ final class Precedence {
   private long electableSinceTime = Timers.NEVER;
   private long readySinceTime = Timers.NEVER;
 
-  Precedence(ReplicaContext context) { this.context = context; }
+  Precedence(ReplicaContext context) {
+    this.context = context;
+  }
 
   void reset() {
     electableSinceTime = Timers.NEVER;
@@ -37,39 +40,89 @@ final class Precedence {
     for (PeerTable.PeerReport other : evidence.getAll()) {
       Report report = other.report();
       History history = report.history();
-      if (history != null && report.volumeUse() == VolumeUse.OWN && history.isUnrelatedTo(evidence.getHistory())) {
-        return new RecoveryObstacle(RecoveryObstacle.Kind.OTHER_HISTORY, List.of(other.name()), other.name() + " holds history " + history.id() + ", and this volume holds " + evidence.getHistory().id());
+      if (history != null
+          && report.volumeUse() == VolumeUse.OWN
+          && history.isUnrelatedTo(evidence.getHistory())) {
+        return new RecoveryObstacle(
+            RecoveryObstacle.Kind.OTHER_HISTORY,
+            List.of(other.name()),
+            other.name()
+                + " holds history "
+                + history.id()
+                + ", and this volume holds "
+                + evidence.getHistory().id());
       }
-      if (report.leader() != null && report.hasHistory(evidence.getHistory())) { return yieldTo(other, "hears from leader " + report.leader()); }
-      if (report.has(Report.Flag.PREPARING)) { return yieldTo(other, "takes part in a recovery"); }
+      if (report.leader() != null && report.hasHistory(evidence.getHistory())) {
+        return yieldTo(other, "hears from leader " + report.leader());
+      }
+      if (report.has(Report.Flag.PREPARING)) {
+        return yieldTo(other, "takes part in a recovery");
+      }
     }
-    int provenCount = evidence.getMembership().countSeats(seat -> evidence.getAll().stream().anyMatch(other -> other.name().equals(seat.name()) && other.report().has(Report.Flag.PROVEN)));
-    electableSinceTime = provenCount >= Quorum.getSize(evidence.getMembership()) ? Math.min(electableSinceTime, context.timers.now()) : Timers.NEVER;
+    int provenCount =
+        evidence
+            .getMembership()
+            .countSeats(seat ->
+                evidence.getAll().stream()
+                    .anyMatch(other ->
+                        other.name().equals(seat.name())
+                            && other.report().has(Report.Flag.PROVEN)));
+    electableSinceTime =
+        provenCount >= Quorum.getSize(evidence.getMembership())
+            ? Math.min(electableSinceTime, context.timers.now())
+            : Timers.NEVER;
     if (electableSinceTime != Timers.NEVER && !hasGraceEnded(electableSinceTime)) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.IN_PROGRESS, List.of(), "a quorum is proven and is electing a leader");
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.IN_PROGRESS,
+          List.of(),
+          "a quorum is proven and is electing a leader");
     }
-    return evidence.findBestLog(other -> other.report().has(Report.Flag.CAN_COORDINATE) && other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()))
-        .map(other -> yieldTo(other, "has a more up-to-date log")).orElse(null);
+    return evidence
+        .findBestLog(other ->
+            other.report().has(Report.Flag.CAN_COORDINATE)
+                && other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()))
+        .map(other -> yieldTo(other, "has a more up-to-date log"))
+        .orElse(null);
   }
 
   /** Notes that this process could not go on, so that the grace for its equals starts afresh. */
-  void markBlocked() { readySinceTime = Timers.NEVER; }
+  void markBlocked() {
+    readySinceTime = Timers.NEVER;
+  }
 
   /** Returns a member with an equal log that goes first, until it has had its time. */
   @Nullable RecoveryObstacle findPreferredEqual(Evidence evidence) {
     readySinceTime = Math.min(readySinceTime, context.timers.now());
     Membership membership = evidence.getMembership();
-    Function<PeerTable.PeerReport, Seat> getSeat = other -> requireNonNull(membership.findSeat(other.name()));
-    PeerTable.PeerReport first = evidence.getValid().stream()
-        .filter(other -> other.report().has(Report.Flag.CAN_COORDINATE) && other.report().lastPosition().equals(evidence.getOwn().report().lastPosition()))
-        .min(Comparator.comparing(getSeat, Comparator.comparing(Seat::role).reversed().thenComparing(seat -> context.getRank(membership, seat))).thenComparing(other -> other.peer().process().value()))
-        .orElse(evidence.getOwn());
-    return first.equals(evidence.getOwn()) || hasGraceEnded(readySinceTime) ? null : yieldTo(first, "has an equal log and goes first");
+    Function<PeerTable.PeerReport, Seat> getSeat =
+        other -> requireNonNull(membership.findSeat(other.name()));
+    PeerTable.PeerReport first =
+        evidence.getValid().stream()
+            .filter(other ->
+                other.report().has(Report.Flag.CAN_COORDINATE)
+                    && other
+                        .report()
+                        .lastPosition()
+                        .equals(evidence.getOwn().report().lastPosition()))
+            .min(
+                Comparator.comparing(
+                        getSeat,
+                        Comparator.comparing(Seat::role)
+                            .reversed()
+                            .thenComparingInt(seat -> context.getRank(membership, seat)))
+                    .thenComparing(other -> other.peer().process().value()))
+            .orElse(evidence.getOwn());
+    return first.equals(evidence.getOwn()) || hasGraceEnded(readySinceTime)
+        ? null
+        : yieldTo(first, "has an equal log and goes first");
   }
 
-  private boolean hasGraceEnded(long startTime) { return context.timers.isDue(startTime + GRACE_TIMEOUT_COUNT * context.timing.electionTimeout()); }
+  private boolean hasGraceEnded(long startTime) {
+    return context.timers.isDue(startTime + GRACE_TIMEOUT_COUNT * context.timing.electionTimeout());
+  }
 
   private static RecoveryObstacle yieldTo(PeerTable.PeerReport other, String reason) {
-    return new RecoveryObstacle(RecoveryObstacle.Kind.YIELDING, List.of(other.name()), other.name() + " " + reason);
+    return new RecoveryObstacle(
+        RecoveryObstacle.Kind.YIELDING, List.of(other.name()), other.name() + " " + reason);
   }
 }

@@ -1,16 +1,16 @@
 package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.History;
-import java.util.List;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Whether the evidence shows that the coordinator's log holds every acknowledged write. */
 final class RecoveryConditions {
@@ -24,24 +24,51 @@ final class RecoveryConditions {
   static @Nullable RecoveryObstacle findObstacle(Evidence evidence, boolean mayUseWitness) {
     Membership membership = evidence.getMembership();
     List<MemberName> missing = evidence.listMissingMembers();
-    Optional<PeerTable.PeerReport> witnessAhead = evidence.findBestLog(other -> other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()));
-    if (!missing.isEmpty() && !(mayUseWitness && witnessAhead.isEmpty() && canWitnessesStandIn(evidence, missing.size()))) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, missing, "no report from " + missing + ", which may hold acknowledged writes that no other volume has");
+    Optional<PeerTable.PeerReport> witnessAhead =
+        evidence.findBestLog(other ->
+            other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()));
+    if (!missing.isEmpty()
+        && !(mayUseWitness
+            && witnessAhead.isEmpty()
+            && canWitnessesStandIn(evidence, missing.size()))) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS,
+          missing,
+          "no report from "
+              + missing
+              + ", which may hold acknowledged writes that no other volume has");
     }
-    int matchingCount = membership.countSeats(seat -> !seat.isWitness() && evidence.hasMatchingVolume(seat));
+    int matchingCount =
+        membership.countSeats(seat -> !seat.isWitness() && evidence.hasMatchingVolume(seat));
     int majority = Quorum.getDataMajority(membership);
     if (matchingCount < majority) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES, evidence.listMembers(seat -> !seat.isWitness() && !evidence.hasMatchingVolume(seat)),
-          matchingCount + " volumes match the membership at " + evidence.getLatest().position() + ", and " + majority + " are needed");
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES,
+          evidence.listMembers(seat -> !seat.isWitness() && !evidence.hasMatchingVolume(seat)),
+          matchingCount
+              + " volumes match the membership at "
+              + evidence.getLatest().position()
+              + ", and "
+              + majority
+              + " are needed");
     }
     if (witnessAhead.isPresent()) {
       PeerTable.PeerReport witness = witnessAhead.get();
-      return new RecoveryObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK, List.of(witness.name()),
-          witness.name() + " holds position " + witness.report().lastPosition() + ", but the best log ends at " + evidence.getOwn().report().lastPosition());
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.BEHIND_WATERMARK,
+          List.of(witness.name()),
+          witness.name()
+              + " holds position "
+              + witness.report().lastPosition()
+              + ", but the best log ends at "
+              + evidence.getOwn().report().lastPosition());
     }
     if (!new RecoveryMembership(evidence).canReachQuorum()) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, evidence.listMembers(seat -> !evidence.hasUsableVolume(seat)),
-          "the members that run on usable volumes cannot form a quorum of " + Quorum.getSize(membership));
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+          evidence.listMembers(seat -> !evidence.hasUsableVolume(seat)),
+          "the members that run on usable volumes cannot form a quorum of "
+              + Quorum.getSize(membership));
     }
     return null;
   }
@@ -49,19 +76,42 @@ final class RecoveryConditions {
   /** Rule 7: one matching witness voter for each missing member, and a quorum of members heard. */
   private static boolean canWitnessesStandIn(Evidence evidence, int missingCount) {
     Membership membership = evidence.getMembership();
-    int witnessCount = membership.countSeats(seat -> seat.isWitness() && seat.isVoter() && !seat.vacant() && evidence.hasMatchingVolume(seat));
-    int heardCount = membership.countSeats(seat -> !seat.isAbsent() && (evidence.isHeard(seat) || evidence.isDeclaredLost(seat)));
-    boolean hasUnheardPlaceholder = membership.countSeats(seat -> seat.isPlaceholder() && !evidence.isHeard(seat) && !evidence.isDeclaredLost(seat)) > 0;
-    return witnessCount >= missingCount && heardCount >= Quorum.getSize(membership) && !hasUnheardPlaceholder;
+    int witnessCount =
+        membership.countSeats(seat ->
+            seat.isWitness()
+                && seat.isVoter()
+                && !seat.vacant()
+                && evidence.hasMatchingVolume(seat));
+    int heardCount =
+        membership.countSeats(
+            seat -> !seat.isAbsent() && (evidence.isHeard(seat) || evidence.isDeclaredLost(seat)));
+    boolean hasUnheardPlaceholder =
+        membership.countSeats(seat ->
+            seat.isPlaceholder() && !evidence.isHeard(seat) && !evidence.isDeclaredLost(seat))
+            > 0;
+    return witnessCount >= missingCount
+        && heardCount >= Quorum.getSize(membership)
+        && !hasUnheardPlaceholder;
   }
 
   /** Returns why {@code watermark} forbids a recovery from this evidence, or null. */
   static @Nullable RecoveryObstacle findWatermarkObstacle(Evidence evidence, Watermark watermark) {
     History history = evidence.getHistory();
     LogPosition lastPosition = evidence.getOwn().report().lastPosition();
-    if (watermark.epoch() > history.epoch() || (watermark.historyId().equals(history.id()) && watermark.position().isAfter(lastPosition))) {
-      return new RecoveryObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK, List.of(),
-          "other groups saw position " + watermark.position() + " of epoch " + watermark.epoch() + " commit, but the best log ends at " + lastPosition + " of epoch " + history.epoch());
+    if (watermark.epoch() > history.epoch()
+        || (watermark.historyId().equals(history.id())
+            && watermark.position().isAfter(lastPosition))) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.BEHIND_WATERMARK,
+          List.of(),
+          "other groups saw position "
+              + watermark.position()
+              + " of epoch "
+              + watermark.epoch()
+              + " commit, but the best log ends at "
+              + lastPosition
+              + " of epoch "
+              + history.epoch());
     }
     return null;
   }

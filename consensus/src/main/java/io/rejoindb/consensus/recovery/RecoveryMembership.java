@@ -1,18 +1,19 @@
 package io.rejoindb.consensus.recovery;
 
-import java.util.Comparator;
-import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.GenerationId;
-import java.util.HashSet;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.state.PeerTable;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
 
 /** Builds M, the membership that ends a recovery. It promotes nobody and makes nobody absent. */
 final class RecoveryMembership {
@@ -24,29 +25,44 @@ final class RecoveryMembership {
     this.evidence = evidence;
     int shortfall = -Quorum.countSpareVoters(evidence.getMembership(), evidence::hasMatchingVolume);
     // Seats without a usable process go first, so that the usable ones become learners at once.
-    evidence.getMembership().seats().stream().filter(this::isDemoted).sorted(Comparator.comparing(evidence::hasUsableVolume).thenComparing(Seat::isWitness))
-        .limit(Math.max(0, shortfall)).forEach(seat -> placeholders.add(seat.name()));
+    evidence.getMembership().seats().stream()
+        .filter(this::isDemoted)
+        .sorted(Comparator.comparing(evidence::hasUsableVolume).thenComparing(Seat::isWitness))
+        .limit(Math.max(0, shortfall))
+        .forEach(seat -> placeholders.add(seat.name()));
     voterShortfall = shortfall - placeholders.size();
   }
 
   /** Returns whether M can be acknowledged, and the entry after it can commit on a real quorum. */
   boolean canReachQuorum() {
     Membership membership = evidence.getMembership();
-    int usableCount = membership.countSeats(seat -> evidence.hasUsableVolume(seat) && !placeholders.contains(seat.name()) && !(seat.isWitness() && seat.isAbsent()));
+    int usableCount =
+        membership.countSeats(seat ->
+            evidence.hasUsableVolume(seat)
+                && !placeholders.contains(seat.name())
+                && !(seat.isWitness() && seat.isAbsent()));
     return voterShortfall <= 0 && usableCount >= Quorum.getSize(membership);
   }
 
   /** Returns M, given the generation that each prepared process has opened. */
   Membership create(Function<Peer, GenerationId> getNewGeneration) {
-    return new Membership(evidence.getMembership().seats().stream().map(seat -> createSeat(seat, getNewGeneration)).toList());
+    return new Membership(
+        evidence.getMembership().seats().stream()
+            .map(seat -> createSeat(seat, getNewGeneration))
+            .toList());
   }
 
   /** Returns the first membership of a forced history: every usable data member is a voter. */
   static Membership createForced(Evidence evidence, Function<Peer, GenerationId> getNewGeneration) {
-    return new Membership(evidence.getMembership().seats().stream().map(seat -> {
-      if (seat.isWitness() || !evidence.hasUsableVolume(seat)) { return Seat.createAbsent(seat.name(), seat.kind()); }
-      return admitReporter(evidence, seat, Role.VOTER, getNewGeneration);
-    }).toList());
+    return new Membership(
+        evidence.getMembership().seats().stream()
+            .map(seat -> {
+              if (seat.isWitness() || !evidence.hasUsableVolume(seat)) {
+                return Seat.createAbsent(seat.name(), seat.kind());
+              }
+              return admitReporter(evidence, seat, Role.VOTER, getNewGeneration);
+            })
+            .toList());
   }
 
   /**
@@ -54,21 +70,34 @@ final class RecoveryMembership {
    * is accounted for, because every quorum of K then contains a prepared process.
    */
   private boolean isDemoted(Seat seat) {
-    if (!seat.isVoter() || evidence.hasMatchingVolume(seat)) { return false; }
-    return evidence.isHeard(seat) || evidence.isDeclaredLost(seat) || (seat.isWitness() && evidence.listMissingMembers().isEmpty());
+    if (!seat.isVoter() || evidence.hasMatchingVolume(seat)) {
+      return false;
+    }
+    return evidence.isHeard(seat)
+        || evidence.isDeclaredLost(seat)
+        || (seat.isWitness() && evidence.listMissingMembers().isEmpty());
   }
 
   private Seat createSeat(Seat seat, Function<Peer, GenerationId> getNewGeneration) {
-    if (placeholders.contains(seat.name())) { return seat.vacate(); }
-    if (seat.isAbsent() && (seat.isWitness() || !evidence.hasUsableVolume(seat))) { return seat; }
+    if (placeholders.contains(seat.name())) {
+      return seat.vacate();
+    }
+    if (seat.isAbsent() && (seat.isWitness() || !evidence.hasUsableVolume(seat))) {
+      return seat;
+    }
     if (evidence.hasUsableVolume(seat)) {
-      return admitReporter(evidence, seat, seat.isVoter() && evidence.hasMatchingVolume(seat) ? Role.VOTER : Role.LEARNER, getNewGeneration);
+      return admitReporter(
+          evidence,
+          seat,
+          seat.isVoter() && evidence.hasMatchingVolume(seat) ? Role.VOTER : Role.LEARNER,
+          getNewGeneration);
     }
     boolean hasNoProcess = evidence.isHeard(seat) || evidence.isDeclaredLost(seat) || seat.vacant();
     return hasNoProcess ? seat.withRole(Role.LEARNER).vacate() : seat;
   }
 
-  private static Seat admitReporter(Evidence evidence, Seat seat, Role role, Function<Peer, GenerationId> getNewGeneration) {
+  private static Seat admitReporter(
+      Evidence evidence, Seat seat, Role role, Function<Peer, GenerationId> getNewGeneration) {
     PeerTable.PeerReport reporter = requireNonNull(evidence.findReporter(seat));
     return seat.admit(role, getNewGeneration.apply(reporter.peer()), reporter.report().address());
   }

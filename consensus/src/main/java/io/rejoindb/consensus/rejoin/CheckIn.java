@@ -1,11 +1,11 @@
 package io.rejoindb.consensus.rejoin;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * After a stall, holds back all work until the peers have been asked, so that zombies that wake
@@ -29,7 +29,9 @@ public final class CheckIn {
     this.announcer = announcer;
   }
 
-  public boolean isActive() { return active; }
+  public boolean isActive() {
+    return active;
+  }
 
   public void begin() {
     active = true;
@@ -37,16 +39,22 @@ public final class CheckIn {
     deadline = context.timers.now() + context.timing.electionTimeout();
     nextProbeTime = context.timers.now();
     context.timers.requestReview();
-    context.emitEvent(ReplicaEvent.Kind.CHECK_IN_STARTED, "the process was stalled for longer than the election timeout");
+    context.emitEvent(
+        ReplicaEvent.Kind.CHECK_IN_STARTED,
+        "the process was stalled for longer than the election timeout");
   }
 
   /** Handles a message after the check-in. Beyond the bound it is dropped, and will be resent. */
   public void deferMessage(Runnable handler) {
-    if (deferredMessages.size() < MAX_DEFERRED_MESSAGE_COUNT) { deferredMessages.add(handler); }
+    if (deferredMessages.size() < MAX_DEFERRED_MESSAGE_COUNT) {
+      deferredMessages.add(handler);
+    }
   }
 
   public void review() {
-    if (!active) { return; }
+    if (!active) {
+      return;
+    }
     if (context.timers.isDue(deadline) || haveAllAnswered()) {
       active = false;
       deferredMessages.forEach(Runnable::run);
@@ -62,9 +70,16 @@ public final class CheckIn {
 
   private boolean haveAllAnswered() {
     MembershipEntry latest = log.findLatestMembership();
-    if (latest == null) { return true; }
+    if (latest == null) {
+      return true;
+    }
     return latest.membership().seats().stream()
-        .filter(seat -> !seat.isAbsent() && !seat.isWitness() && !seat.name().equals(context.getName()))
-        .allMatch(seat -> context.peers.getConnectedPeers().stream().anyMatch(peer -> peer.name().equals(seat.name()) && context.peers.hasAnswered(peer, probeNumber)));
+        .filter(
+            seat -> !seat.isAbsent() && !seat.isWitness() && !seat.name().equals(context.getName()))
+        .allMatch(seat ->
+            context.peers.getConnectedPeers().stream()
+                .anyMatch(peer ->
+                    peer.name().equals(seat.name())
+                        && context.peers.hasAnswered(peer, probeNumber)));
   }
 }

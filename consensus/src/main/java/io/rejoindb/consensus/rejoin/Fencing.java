@@ -1,15 +1,15 @@
 package io.rejoindb.consensus.rejoin;
 
+import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.state.ReplicaContext;
 
 /** Stops this process, or tells another to stop, when it no longer belongs to the group. */
 public final class Fencing {
@@ -27,12 +27,31 @@ public final class Fencing {
   public void onReport(Peer peer, Report report) {
     History history = context.getHistory();
     History peerHistory = report.history();
-    if (history == null || peerHistory == null || report.volumeUse() != VolumeUse.OWN) { return; }
+    if (history == null || peerHistory == null || report.volumeUse() != VolumeUse.OWN) {
+      return;
+    }
     if (peerHistory.isSuccessorOf(history)) {
-      context.stop(StopReason.HISTORY_REPLACED, "force-recover replaced history " + history.id() + " by " + peerHistory.id() + ", which " + peer.name() + " holds");
+      context.stop(
+          StopReason.HISTORY_REPLACED,
+          "force-recover replaced history "
+              + history.id()
+              + " by "
+              + peerHistory.id()
+              + ", which "
+              + peer.name()
+              + " holds");
     } else if (peerHistory.isUnrelatedTo(history)) {
-      if (report.has(Report.Flag.LEADING) && report.has(Report.Flag.PROVEN) && standing.getAdmittedAt() == null) {
-        context.stop(StopReason.VOLUME_REFUSED, "the volume holds history " + history.id() + ", but leader " + peer.name() + " serves history " + peerHistory.id());
+      if (report.has(Report.Flag.LEADING)
+          && report.has(Report.Flag.PROVEN)
+          && standing.getAdmittedAt() == null) {
+        context.stop(
+            StopReason.VOLUME_REFUSED,
+            "the volume holds history "
+                + history.id()
+                + ", but leader "
+                + peer.name()
+                + " serves history "
+                + peerHistory.id());
       }
     } else {
       showSupersession(peer, report);
@@ -41,8 +60,13 @@ public final class Fencing {
 
   public void onSupersession(Message.Supersession supersession) {
     // An uncommitted membership counts only as a recovery's K: from a log at least as up to date.
-    boolean binding = supersession.committed() || (!context.leaderContact.hasLeader() && !log.getLastPosition().isAfter(supersession.lastPosition()));
-    if (binding && standing.isSupersededBy(supersession.membership())) { standing.stopAsSuperseded(supersession.membership()); }
+    boolean binding =
+        supersession.committed()
+            || (!context.leaderContact.hasLeader()
+                && !log.getLastPosition().isAfter(supersession.lastPosition()));
+    if (binding && standing.isSupersededBy(supersession.membership())) {
+      standing.stopAsSuperseded(supersession.membership());
+    }
   }
 
   /** Shows a newly committed membership to the zombies that it supersedes. */
@@ -50,13 +74,17 @@ public final class Fencing {
     MembershipEntry committed = log.findCommittedMembership();
     if (committed != null && committed.index().isAfter(shownIndex) && context.ownsVolume()) {
       shownIndex = committed.index();
-      context.peers.listRecentReports().forEach(other -> showSupersession(other.peer(), other.report()));
+      context
+          .peers
+          .listRecentReports()
+          .forEach(other -> showSupersession(other.peer(), other.report()));
     }
   }
 
   private void showSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null && committed.supersedes(peer.name(), report.generations(), report.admittedAt())) {
+    if (committed != null
+        && committed.supersedes(peer.name(), report.generations(), report.admittedAt())) {
       context.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }

@@ -1,17 +1,17 @@
 package io.rejoindb.consensus.rejoin;
 
+import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
-import java.util.List;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Whether this process is admitted, proven or superseded, by the memberships in its own log. */
 public final class Standing {
@@ -27,20 +27,31 @@ public final class Standing {
     this.log = log;
   }
 
-  public @Nullable LogPosition getAdmittedAt() { return admittedAt; }
-
-  public boolean isProven() {
-    return context.getGeneration().equals(admittedGeneration) && isVoterIn(log.findDurableMembership()) && isVoterIn(log.findLatestMembership());
+  public @Nullable LogPosition getAdmittedAt() {
+    return admittedAt;
   }
 
-  private boolean isVoterIn(@Nullable MembershipEntry entry) { return entry != null && entry.membership().isVoter(context.getName(), context.getGeneration()); }
+  public boolean isProven() {
+    return context.getGeneration().equals(admittedGeneration)
+        && isVoterIn(log.findDurableMembership())
+        && isVoterIn(log.findLatestMembership());
+  }
 
-  public boolean isSupersededBy(MembershipEntry entry) { return entry.supersedes(context.getName(), context.state.getCurrent().generations(), admittedAt); }
+  private boolean isVoterIn(@Nullable MembershipEntry entry) {
+    return entry != null && entry.membership().isVoter(context.getName(), context.getGeneration());
+  }
+
+  public boolean isSupersededBy(MembershipEntry entry) {
+    return entry.supersedes(
+        context.getName(), context.state.getCurrent().generations(), admittedAt);
+  }
 
   /** Returns whether the volume matches the latest membership in its own log. */
   public boolean isMatching() {
     MembershipEntry latest = log.findLatestMembership();
-    if (latest == null || !context.ownsVolume() || isSupersededBy(latest)) { return false; }
+    if (latest == null || !context.ownsVolume() || isSupersededBy(latest)) {
+      return false;
+    }
     Seat seat = latest.membership().findSeat(context.getName());
     return seat != null && seat.isMatchedBy(context.state.getCurrent().generations());
   }
@@ -59,14 +70,21 @@ public final class Standing {
     }
     boolean proven = isProven();
     if (proven && !wasProven) {
-      context.emitEvent(ReplicaEvent.Kind.PROVEN, "generation " + context.getGeneration() + " is a voter");
+      context.emitEvent(
+          ReplicaEvent.Kind.PROVEN, "generation " + context.getGeneration() + " is a voter");
     }
     wasProven = proven;
   }
 
   public void stopAsSuperseded(MembershipEntry entry) {
     Seat seat = entry.membership().findSeat(context.getName());
-    context.stop(StopReason.SUPERSEDED, "the membership at " + entry.position() + (seat == null ? " has no seat for " + context.getName() : " names another process: " + seat + " at " + seat.address()));
+    context.stop(
+        StopReason.SUPERSEDED,
+        "the membership at "
+            + entry.position()
+            + (seat == null
+                ? " has no seat for " + context.getName()
+                : " names another process: " + seat + " at " + seat.address()));
   }
 
   private void onCommitted(MembershipEntry entry) {
@@ -75,11 +93,16 @@ public final class Standing {
       return;
     }
     Seat seat = entry.membership().findSeat(context.getName());
-    if (seat == null || seat.generation() == null || !context.hasOpened(seat.generation().id())) { return; }
+    if (seat == null || seat.generation() == null || !context.hasOpened(seat.generation().id())) {
+      return;
+    }
     admittedAt = entry.position();
-    if (seat.isHeldBy(context.getGeneration()) && !context.getGeneration().equals(admittedGeneration)) {
+    if (seat.isHeldBy(context.getGeneration())
+        && !context.getGeneration().equals(admittedGeneration)) {
       admittedGeneration = context.getGeneration();
-      context.emitEvent(ReplicaEvent.Kind.ADMITTED, "the membership at " + entry.position() + " is committed: " + seat);
+      context.emitEvent(
+          ReplicaEvent.Kind.ADMITTED,
+          "the membership at " + entry.position() + " is committed: " + seat);
     }
     pruneGenerations(seat);
   }
@@ -87,7 +110,8 @@ public final class Standing {
   /** Forgets the generations before the first one through which the volume matches {@code seat}. */
   private void pruneGenerations(Seat seat) {
     DurableState current = context.state.getCurrent();
-    List<GenerationId> retained = current.generations().stream().dropWhile(id -> !seat.isMatchedBy(List.of(id))).toList();
+    List<GenerationId> retained =
+        current.generations().stream().dropWhile(id -> !seat.isMatchedBy(List.of(id))).toList();
     if (!retained.isEmpty() && retained.size() < current.generations().size()) {
       context.state.update(current.withGenerations(retained));
     }

@@ -1,5 +1,6 @@
 /**
- * Rules 1 and 3 as each process sees them: whether it is proven, what it reports, and when it stops.
+ * Rules 1 and 3 as each process sees them: whether it is proven, what it reports, and when it
+ * stops.
  *
  * <p>No local check can show that a volume was not rolled back. So every process starts as a new
  * generation that no membership names, and whatever it forgot was promised by a generation that it

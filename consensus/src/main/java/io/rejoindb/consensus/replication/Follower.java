@@ -1,16 +1,16 @@
 package io.rejoindb.consensus.replication;
 
-import java.util.List;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.message.Message;
-import java.util.Objects;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.state.ReplicaContext;
+import java.util.List;
+import java.util.Objects;
 
 /** Appends the leader's entries. Any process may follow: the leader decides whose answers count. */
 public final class Follower {
@@ -29,18 +29,23 @@ public final class Follower {
   }
 
   public void onAppend(Peer sender, Term term, Message.Append append) {
-    if (!link.acceptLeader(sender, term, append.readRound()) || log.isInstalling()) { return; }
+    if (!link.acceptLeader(sender, term, append.readRound()) || log.isInstalling()) {
+      return;
+    }
     LogPosition previous = append.previous();
     if (!log.contains(previous)) {
       if (!isCommittedConflict(previous, append)) {
-        LogPosition hint = Objects.requireNonNullElse(log.findPossibleMatch(previous), log.getBase());
+        LogPosition hint =
+            Objects.requireNonNullElse(log.findPossibleMatch(previous), log.getBase());
         link.sendResponse(getMatchIndex(), new Message.Mismatch(previous.index(), hint));
       }
       return;
     }
     List<LogEntry> entries = append.entries();
     int heldCount = 0;
-    while (heldCount < entries.size() && log.contains(entries.get(heldCount).position())) { heldCount++; }
+    while (heldCount < entries.size() && log.contains(entries.get(heldCount).position())) {
+      heldCount++;
+    }
     if (heldCount == entries.size()) {
       link.requestResponse();
     } else if (isCommittedConflict(entries.get(heldCount).position(), append)) {
@@ -48,15 +53,20 @@ public final class Follower {
     } else {
       log.append(entries.subList(heldCount, entries.size()));
     }
-    verifiedIndex = verifiedIndex.max(entries.isEmpty() ? previous.index() : entries.getLast().index());
+    verifiedIndex =
+        verifiedIndex.max(entries.isEmpty() ? previous.index() : entries.getLast().index());
     log.commitTo(append.commitIndex().min(verifiedIndex));
   }
 
   public void flush() {
-    if (!log.isInstalling()) { link.flush(getMatchIndex()); }
+    if (!log.isInstalling()) {
+      link.flush(getMatchIndex());
+    }
   }
 
-  private LogIndex getMatchIndex() { return verifiedIndex.min(log.getDurableIndex()); }
+  private LogIndex getMatchIndex() {
+    return verifiedIndex.min(log.getDurableIndex());
+  }
 
   /**
    * Returns whether this log has committed another entry at the index of {@code position}. If the
@@ -65,9 +75,13 @@ public final class Follower {
    */
   private boolean isCommittedConflict(LogPosition position, Message.Append append) {
     LogPosition own = log.findPosition(position.index());
-    if (own == null || own.index().isAfter(log.getCommitIndex())) { return false; }
+    if (own == null || own.index().isAfter(log.getCommitIndex())) {
+      return false;
+    }
     if (append.commitIndex().isAtLeast(own.index())) {
-      context.stop(StopReason.VOLUME_REFUSED, "the volume has committed entry " + own + ", but the leader has committed " + position);
+      context.stop(
+          StopReason.VOLUME_REFUSED,
+          "the volume has committed entry " + own + ", but the leader has committed " + position);
     }
     return true;
   }

@@ -1,12 +1,12 @@
 package io.rejoindb.consensus.replication;
 
-import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.state.ReplicaContext;
+import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements that a follower or a witness owes to the leader of the current term. */
 public final class LeaderLink {
@@ -47,18 +47,24 @@ public final class LeaderLink {
     return true;
   }
 
-  void requestResponse() { responseDue = true; }
+  void requestResponse() {
+    responseDue = true;
+  }
 
   /** Sends one response for the whole pass, if the leader is waiting for anything in it. */
   void flush(LogIndex matchIndex) {
-    if (responseDue || matchIndex.isAfter(reportedMatchIndex)) { sendResponse(matchIndex, null); }
+    if (responseDue || matchIndex.isAfter(reportedMatchIndex)) {
+      sendResponse(matchIndex, null);
+    }
   }
 
   void sendResponse(LogIndex matchIndex, Message.@Nullable Mismatch mismatch) {
     responseDue = false;
     if (leader != null) {
       reportedMatchIndex = matchIndex;
-      context.send(leader, new Message.AppendResponse(matchIndex, log.getCommitIndex(), readRound, mismatch));
+      context.send(
+          leader,
+          new Message.AppendResponse(matchIndex, log.getCommitIndex(), readRound, mismatch));
     }
   }
 }

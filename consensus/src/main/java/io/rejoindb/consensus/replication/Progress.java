@@ -1,20 +1,21 @@
 package io.rejoindb.consensus.replication;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
-import java.util.List;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one connected process, in one term. */
 public final class Progress {
@@ -58,24 +59,55 @@ public final class Progress {
     startCatchUpRound(lastIndex);
   }
 
-  public Peer getPeer() { return peer; }
-  public Report getReport() { return report; }
-  public @Nullable GenerationId getGeneration() { return generation; }
-  public LogIndex getMatchIndex() { return matchIndex; }
-  public long getConfirmedReadRound() { return confirmedReadRound; }
-  public boolean isWitness() { return report.kind() == MemberKind.WITNESS; }
+  public Peer getPeer() {
+    return peer;
+  }
 
-  /** Returns whether the process has answered with exactly the generation that {@code seat} names. */
-  public boolean holds(Seat seat) { return generation != null && peer.name().equals(seat.name()) && seat.isHeldBy(generation); }
+  public Report getReport() {
+    return report;
+  }
+
+  public @Nullable GenerationId getGeneration() {
+    return generation;
+  }
+
+  public LogIndex getMatchIndex() {
+    return matchIndex;
+  }
+
+  public long getConfirmedReadRound() {
+    return confirmedReadRound;
+  }
+
+  public boolean isWitness() {
+    return report.kind() == MemberKind.WITNESS;
+  }
+
+  /**
+   * Returns whether the process has answered with exactly the generation that {@code seat} names.
+   */
+  public boolean holds(Seat seat) {
+    return generation != null && peer.name().equals(seat.name()) && seat.isHeldBy(generation);
+  }
 
   /** Returns whether the process has answered, or was first asked, within the election timeout. */
-  public boolean isAlive() { return context.timers.now() - lastResponseTime < context.timing.electionTimeout(); }
+  public boolean isAlive() {
+    return context.timers.now() - lastResponseTime < context.timing.electionTimeout();
+  }
 
   /** Returns whether the leader can expect the process to store and acknowledge entries. */
-  public boolean isResponsive() { return generation != null && isAlive() && !report.has(Report.Flag.LEAVING) && !report.has(Report.Flag.STALLED); }
+  public boolean isResponsive() {
+    return generation != null
+        && isAlive()
+        && !report.has(Report.Flag.LEAVING)
+        && !report.has(Report.Flag.STALLED);
+  }
 
   /** Returns whether the process trails the leader by less than an election timeout. */
-  public boolean isCaughtUp() { return isWitness() || (caughtUp && !context.timers.isDue(catchUpStartTime + context.timing.electionTimeout())); }
+  public boolean isCaughtUp() {
+    return isWitness()
+        || (caughtUp && !context.timers.isDue(catchUpStartTime + context.timing.electionTimeout()));
+  }
 
   /** Makes the next message carry {@code round}, and has one sent in this pass. */
   public void requestReadRound(long round) {
@@ -86,16 +118,41 @@ public final class Progress {
   }
 
   /** Has a message sent in this pass even if there are no entries for it. */
-  public void requestMessage() { messageDue = true; }
+  public void requestMessage() {
+    messageDue = true;
+  }
 
-  void setReport(Report latest) { report = latest; }
-  LogIndex getNextIndex() { return nextIndex; }
-  LogIndex getCommitIndex() { return commitIndex; }
-  long getRequestedReadRound() { return requestedReadRound; }
-  long getLastResponseTime() { return lastResponseTime; }
-  boolean isProbing() { return probing; }
-  boolean needsSnapshot() { return needsSnapshot; }
-  void setReading(boolean readPending) { reading = readPending; }
+  void setReport(Report latest) {
+    report = latest;
+  }
+
+  LogIndex getNextIndex() {
+    return nextIndex;
+  }
+
+  LogIndex getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getRequestedReadRound() {
+    return requestedReadRound;
+  }
+
+  long getLastResponseTime() {
+    return lastResponseTime;
+  }
+
+  boolean isProbing() {
+    return probing;
+  }
+
+  boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  void setReading(boolean readPending) {
+    reading = readPending;
+  }
 
   boolean takeMessageDue() {
     boolean due = messageDue;
@@ -103,30 +160,44 @@ public final class Progress {
     return due;
   }
 
-  boolean canSendEntries() { return !probing && !reading && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT; }
+  boolean canSendEntries() {
+    return !probing
+        && !reading
+        && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT
+        && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT;
+  }
 
   void recordSent(List<LogEntry> entries) {
     long byteCount = 0;
-    for (LogEntry entry : entries) { byteCount += entry.estimateByteCount(); }
+    for (LogEntry entry : entries) {
+      byteCount += entry.estimateByteCount();
+    }
     inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount));
     inFlightByteCount += byteCount;
     nextIndex = entries.getLast().index().next();
     messageDue = false;
   }
 
-  void recordResponse(GenerationId responseGeneration, Message.AppendResponse response, LogIndex lastIndex) {
-    checkInvariant(generation == null || generation.equals(responseGeneration), "a process has one generation in a term", peer);
+  void recordResponse(
+      GenerationId responseGeneration, Message.AppendResponse response, LogIndex lastIndex) {
+    checkInvariant(
+        generation == null || generation.equals(responseGeneration),
+        "a process has one generation in a term",
+        peer);
     generation = responseGeneration;
     lastResponseTime = context.timers.now();
     confirmedReadRound = Math.max(confirmedReadRound, response.readRound());
     commitIndex = commitIndex.max(response.commitIndex());
     matchIndex = matchIndex.max(response.matchIndex().min(lastIndex));
     nextIndex = nextIndex.max(matchIndex.next());
-    while (!inFlightAppends.isEmpty() && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
+    while (!inFlightAppends.isEmpty()
+        && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
       inFlightByteCount -= inFlightAppends.removeFirst().byteCount();
     }
     if (matchIndex.isAtLeast(catchUpTarget)) {
-      caughtUp = matchIndex.equals(lastIndex) || context.timers.now() - catchUpStartTime < context.timing.electionTimeout();
+      caughtUp =
+          matchIndex.equals(lastIndex)
+              || context.timers.now() - catchUpStartTime < context.timing.electionTimeout();
       startCatchUpRound(lastIndex);
     }
   }
@@ -141,7 +212,9 @@ public final class Progress {
     needsSnapshot = false;
   }
 
-  /** Asks next whether the process holds {@code previousIndex}. A repeat waits for the heartbeat. */
+  /**
+   * Asks next whether the process holds {@code previousIndex}. A repeat waits for the heartbeat.
+   */
   void startProbing(LogIndex previousIndex, boolean snapshotNeeded) {
     LogIndex newNextIndex = previousIndex.max(matchIndex).next();
     messageDue |= !probing || !newNextIndex.equals(nextIndex);

@@ -1,19 +1,20 @@
 package io.rejoindb.consensus.replication;
 
-import java.util.ArrayList;
-import io.rejoindb.consensus.status.FollowerStatus;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
-import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.status.FollowerStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The processes that a leader replicates to, and which of them count. */
 public final class ProgressTable {
@@ -26,34 +27,51 @@ public final class ProgressTable {
     this.log = log;
   }
 
-  public List<Progress> getAll() { return progresses; }
+  public List<Progress> getAll() {
+    return progresses;
+  }
 
-  public MembershipEntry getLatestMembership() { return requireNonNull(log.findLatestMembership()); }
+  public MembershipEntry getLatestMembership() {
+    return requireNonNull(log.findLatestMembership());
+  }
 
-  public Membership getMembership() { return getLatestMembership().membership(); }
+  public Membership getMembership() {
+    return getLatestMembership().membership();
+  }
 
   /** Starts and stops following the connected processes according to their reports. */
   public void review() {
-    progresses.removeIf(progress -> !isEligible(progress.getPeer(), context.peers.findReport(progress.getPeer())));
+    progresses.removeIf(
+        progress -> !isEligible(progress.getPeer(), context.peers.findReport(progress.getPeer())));
     for (Peer peer : context.peers.getConnectedPeers()) {
       Report report = context.peers.findReport(peer);
       if (report != null && isEligible(peer, report)) {
         Progress progress = findProgress(peer);
-        if (progress == null) { progresses.add(new Progress(context, peer, report, log.getLastIndex())); } else { progress.setReport(report); }
+        if (progress == null) {
+          progresses.add(new Progress(context, peer, report, log.getLastIndex()));
+        } else {
+          progress.setReport(report);
+        }
       }
     }
   }
 
   private boolean isEligible(Peer peer, @Nullable Report report) {
     Seat seat = getMembership().findSeat(peer.name());
-    return report != null && seat != null && seat.kind() == report.kind() && report.volumeUse() == VolumeUse.OWN
+    return report != null
+        && seat != null
+        && seat.kind() == report.kind()
+        && report.volumeUse() == VolumeUse.OWN
         && (report.history() == null || report.hasHistory(requireNonNull(context.getHistory())))
-        && !getLatestMembership().supersedes(peer.name(), report.generations(), report.admittedAt());
+        && !getLatestMembership()
+            .supersedes(peer.name(), report.generations(), report.admittedAt());
   }
 
   public @Nullable Progress findProgress(Peer peer) {
     for (Progress progress : progresses) {
-      if (progress.getPeer().equals(peer)) { return progress; }
+      if (progress.getPeer().equals(peer)) {
+        return progress;
+      }
     }
     return null;
   }
@@ -61,16 +79,22 @@ public final class ProgressTable {
   /** Returns the process that has answered with the generation that {@code seat} names. */
   public @Nullable Progress findHolder(Seat seat) {
     for (Progress progress : progresses) {
-      if (progress.holds(seat)) { return progress; }
+      if (progress.holds(seat)) {
+        return progress;
+      }
     }
     return null;
   }
 
-  public boolean isSelf(Seat seat) { return seat.isHeldBy(context.getGeneration()); }
+  public boolean isSelf(Seat seat) {
+    return seat.isHeldBy(context.getGeneration());
+  }
 
   /** Returns up to where the holder of {@code seat} has the leader's log on its volume. */
   public long getMatchValue(Seat seat) {
-    if (isSelf(seat)) { return log.getDurableIndex().value(); }
+    if (isSelf(seat)) {
+      return log.getDurableIndex().value();
+    }
     Progress holder = findHolder(seat);
     return holder == null ? 0 : holder.getMatchIndex().value();
   }
@@ -82,7 +106,13 @@ public final class ProgressTable {
 
   /** Returns whether the holder of {@code seat} answers, or has not had the time to answer yet. */
   public boolean isAlive(Seat seat) {
-    return isSelf(seat) || progresses.stream().anyMatch(progress -> progress.isAlive() && (progress.holds(seat) || (progress.getGeneration() == null && seat.isHeldBy(progress.getReport().generation()))));
+    return isSelf(seat)
+        || progresses.stream()
+            .anyMatch(progress ->
+                progress.isAlive()
+                    && (progress.holds(seat)
+                        || (progress.getGeneration() == null
+                            && seat.isHeldBy(progress.getReport().generation()))));
   }
 
   /** Returns the other voters that are responsive, in the order of their seats. */
@@ -90,7 +120,9 @@ public final class ProgressTable {
     List<Progress> voters = new ArrayList<>();
     for (Seat seat : getMembership().seats()) {
       Progress holder = findHolder(seat);
-      if (seat.isVoter() && holder != null && holder.isResponsive()) { voters.add(holder); }
+      if (seat.isVoter() && holder != null && holder.isResponsive()) {
+        voters.add(holder);
+      }
     }
     return voters;
   }
@@ -101,6 +133,14 @@ public final class ProgressTable {
   }
 
   public List<FollowerStatus> describeFollowers() {
-    return progresses.stream().map(progress -> new FollowerStatus(progress.getPeer(), getRole(progress), progress.getMatchIndex(), progress.isResponsive(), progress.needsSnapshot())).toList();
+    return progresses.stream()
+        .map(progress ->
+            new FollowerStatus(
+                progress.getPeer(),
+                getRole(progress),
+                progress.getMatchIndex(),
+                progress.isResponsive(),
+                progress.needsSnapshot()))
+        .toList();
   }
 }

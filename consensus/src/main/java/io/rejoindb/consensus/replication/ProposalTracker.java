@@ -1,13 +1,13 @@
 package io.rejoindb.consensus.replication;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.state.Timers;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** Gives each proposal its outcome, also after this process has stopped leading. */
 public final class ProposalTracker {
@@ -27,7 +27,9 @@ public final class ProposalTracker {
     this.log = log;
   }
 
-  public void add(LogPosition position, ProposalCallback callback) { proposals.addLast(new Proposal(position, callback)); }
+  public void add(LogPosition position, ProposalCallback callback) {
+    proposals.addLast(new Proposal(position, callback));
+  }
 
   public void onLeadershipEnded(Term term) {
     endedTerm = term;
@@ -41,7 +43,8 @@ public final class ProposalTracker {
         completeCommittedIndex(proposals.removeFirst());
       } else if (log.getCommitPosition().term().isAfter(position.term())) {
         proposals.removeFirst().callback().onNotApplied();
-      } else if (context.isStopped() || (!position.term().isAfter(endedTerm) && context.timers.isDue(outcomeDeadline))) {
+      } else if (context.isStopped()
+          || (!position.term().isAfter(endedTerm) && context.timers.isDue(outcomeDeadline))) {
         proposals.removeFirst().callback().onOutcomeUnknown();
       } else {
         return;

@@ -1,18 +1,18 @@
 package io.rejoindb.consensus.replication;
 
-import java.util.Comparator;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
-import java.util.List;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.state.ReplicaContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the leader's log to the data members, pipelined within a window for each. */
 public final class Replicator {
@@ -32,12 +32,15 @@ public final class Replicator {
     this.term = context.getTerm();
   }
 
-  public void onResponse(Progress progress, GenerationId generation, Message.AppendResponse response) {
+  public void onResponse(
+      Progress progress, GenerationId generation, Message.AppendResponse response) {
     progress.recordResponse(generation, response, log.getLastIndex());
     Message.Mismatch mismatch = response.mismatch();
     if (mismatch == null) {
       progress.startStreaming();
-    } else if (progress.isProbing() ? mismatch.rejectedIndex().next().equals(progress.getNextIndex()) : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())) {
+    } else if (progress.isProbing()
+        ? mismatch.rejectedIndex().next().equals(progress.getNextIndex())
+        : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())) {
       onMismatch(progress, mismatch.hint());
     }
   }
@@ -48,14 +51,23 @@ public final class Replicator {
       progress.startProbing(possibleMatch.index(), false);
     } else {
       progress.startProbing(log.getBase().index(), true);
-      context.send(progress.getPeer(), new Message.SnapshotOffer(chooseSnapshotSource(), log.getBase()));
+      context.send(
+          progress.getPeer(), new Message.SnapshotOffer(chooseSnapshotSource(), log.getBase()));
     }
   }
 
   /** Prefers a follower, so that the transfer does not load the leader's disk and network. */
   private Peer chooseSnapshotSource() {
-    List<Progress> sources = followers.listResponsiveVoters().stream().filter(voter -> !voter.isWitness() && voter.isCaughtUp() && voter.getCommitIndex().isAtLeast(log.getBase().index())).toList();
-    return sources.isEmpty() ? context.getSelf() : sources.get(context.ports.random().nextInt(sources.size())).getPeer();
+    List<Progress> sources =
+        followers.listResponsiveVoters().stream()
+            .filter(voter ->
+                !voter.isWitness()
+                    && voter.isCaughtUp()
+                    && voter.getCommitIndex().isAtLeast(log.getBase().index()))
+            .toList();
+    return sources.isEmpty()
+        ? context.getSelf()
+        : sources.get(context.ports.random().nextInt(sources.size())).getPeer();
   }
 
   public void review() {
@@ -64,10 +76,17 @@ public final class Replicator {
       nextHeartbeatTime = context.timers.now() + interval;
       context.timers.scheduleReview(nextHeartbeatTime);
       for (Progress progress : followers.getAll()) {
-        if (progress.isWitness() || context.timers.now() - progress.getLastResponseTime() >= interval / 2) { progress.requestMessage(); }
+        if (progress.isWitness()
+            || context.timers.now() - progress.getLastResponseTime() >= interval / 2) {
+          progress.requestMessage();
+        }
       }
-      retainLog(followers.getAll().stream().filter(progress -> !progress.isWitness() && !progress.isCaughtUp())
-          .map(progress -> progress.getMatchIndex().max(log.getBase().index()).next()).min(Comparator.naturalOrder()).orElse(null));
+      retainLog(
+          followers.getAll().stream()
+              .filter(progress -> !progress.isWitness() && !progress.isCaughtUp())
+              .map(progress -> progress.getMatchIndex().max(log.getBase().index()).next())
+              .min(Comparator.naturalOrder())
+              .orElse(null));
     }
   }
 
@@ -77,13 +96,17 @@ public final class Replicator {
     for (Progress progress : followers.getAll()) {
       if (!progress.isWitness()) {
         replicateTo(progress);
-        if (!progress.isProbing() && progress.isAlive()) { sentIndex = sentIndex.min(progress.getNextIndex().previous()); }
+        if (!progress.isProbing() && progress.isAlive()) {
+          sentIndex = sentIndex.min(progress.getNextIndex().previous());
+        }
       }
     }
     return sentIndex;
   }
 
-  public void close() { retainLog(null); }
+  public void close() {
+    retainLog(null);
+  }
 
   private void retainLog(@Nullable LogIndex firstIndex) {
     if (!Objects.equals(firstIndex, retainedIndex)) {
@@ -93,28 +116,52 @@ public final class Replicator {
   }
 
   private void replicateTo(Progress progress) {
-    if (log.getBase().index().isAtLeast(progress.getNextIndex())) { progress.startProbing(log.getBase().index(), progress.needsSnapshot()); }
-    while (progress.canSendEntries() && log.getLastIndex().isAtLeast(progress.getNextIndex())) {
-      List<LogEntry> entries = log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), MAX_APPEND_BYTE_COUNT);
-      if (entries.isEmpty()) { readEntriesFor(progress); } else { sendAppend(progress, entries); }
+    if (log.getBase().index().isAtLeast(progress.getNextIndex())) {
+      progress.startProbing(log.getBase().index(), progress.needsSnapshot());
     }
-    if (progress.takeMessageDue()) { sendAppend(progress, List.of()); }
+    while (progress.canSendEntries() && log.getLastIndex().isAtLeast(progress.getNextIndex())) {
+      List<LogEntry> entries =
+          log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), MAX_APPEND_BYTE_COUNT);
+      if (entries.isEmpty()) {
+        readEntriesFor(progress);
+      } else {
+        sendAppend(progress, entries);
+      }
+    }
+    if (progress.takeMessageDue()) {
+      sendAppend(progress, List.of());
+    }
   }
 
   private void readEntriesFor(Progress progress) {
     LogIndex firstIndex = progress.getNextIndex();
     progress.setReading(true);
-    log.readEntries(firstIndex, log.getLastIndex(), MAX_APPEND_BYTE_COUNT, entries -> {
-      progress.setReading(false);
-      boolean stillDue = context.getTerm().equals(term) && context.leaderContact.isSelfLeading() && progress.canSendEntries()
-          && progress.getNextIndex().equals(firstIndex) && firstIndex.isAfter(log.getBase().index());
-      if (stillDue && !entries.isEmpty()) { sendAppend(progress, entries); }
-    });
+    log.readEntries(
+        firstIndex,
+        log.getLastIndex(),
+        MAX_APPEND_BYTE_COUNT,
+        entries -> {
+          progress.setReading(false);
+          boolean stillDue =
+              context.getTerm().equals(term)
+                  && context.leaderContact.isSelfLeading()
+                  && progress.canSendEntries()
+                  && progress.getNextIndex().equals(firstIndex)
+                  && firstIndex.isAfter(log.getBase().index());
+          if (stillDue && !entries.isEmpty()) {
+            sendAppend(progress, entries);
+          }
+        });
   }
 
   private void sendAppend(Progress progress, List<LogEntry> entries) {
     LogPosition previous = log.getPosition(progress.getNextIndex().previous());
-    context.send(progress.getPeer(), new Message.Append(previous, entries, log.getCommitIndex(), progress.getRequestedReadRound()));
-    if (!entries.isEmpty()) { progress.recordSent(entries); }
+    context.send(
+        progress.getPeer(),
+        new Message.Append(
+            previous, entries, log.getCommitIndex(), progress.getRequestedReadRound()));
+    if (!entries.isEmpty()) {
+      progress.recordSent(entries);
+    }
   }
 }

@@ -1,12 +1,12 @@
 package io.rejoindb.consensus.replication;
 
+import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.state.ReplicaContext;
 
 /** A witness's side of replication. */
 public final class WitnessFollower {
@@ -24,7 +24,9 @@ public final class WitnessFollower {
     if (link.acceptLeader(sender, term, update.readRound())) {
       LogPosition heldPosition = log.getLastPosition();
       log.accept(update);
-      if (heldPosition.equals(log.getLastPosition())) { link.requestResponse(); }
+      if (heldPosition.equals(log.getLastPosition())) {
+        link.requestResponse();
+      }
     }
   }
 

@@ -1,13 +1,13 @@
 package io.rejoindb.consensus.replication;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.log.ReplicatedLog;
 
 /**
  * Sends positions to the witnesses: with each heartbeat, and promptly only when a commit is waiting
@@ -30,11 +30,19 @@ public final class WitnessReplicator {
 
   public void flush() {
     Membership membership = followers.getMembership();
-    LogIndex heldIndex = log.getCommitIndex().max(new LogIndex(Quorum.findDataMajorityValue(membership, followers::getMatchValue)));
-    boolean urgent = heldIndex.isAfter(log.getCommitIndex().max(promptlySentIndex)) && isCommitOverdue(membership, heldIndex);
-    if (urgent) { promptlySentIndex = heldIndex; }
+    LogIndex heldIndex =
+        log.getCommitIndex()
+            .max(new LogIndex(Quorum.findDataMajorityValue(membership, followers::getMatchValue)));
+    boolean urgent =
+        heldIndex.isAfter(log.getCommitIndex().max(promptlySentIndex))
+            && isCommitOverdue(membership, heldIndex);
+    if (urgent) {
+      promptlySentIndex = heldIndex;
+    }
     for (Progress progress : followers.getAll()) {
-      if (progress.isWitness() && (progress.takeMessageDue() || (urgent && progress.isAlive()))) { sendUpdate(progress, log.getPosition(heldIndex)); }
+      if (progress.isWitness() && (progress.takeMessageDue() || (urgent && progress.isAlive()))) {
+        sendUpdate(progress, log.getPosition(heldIndex));
+      }
     }
   }
 
@@ -43,8 +51,14 @@ public final class WitnessReplicator {
       awaitedIndex = heldIndex;
       awaitedSinceTime = context.timers.now();
     }
-    // The data voters cannot commit it soon if too few have even the last entry that needed a witness.
-    return !Quorum.isReached(membership, seat -> !seat.isWitness() && followers.isResponsive(seat) && followers.getMatchValue(seat) >= promptlySentIndex.value())
+    // The data voters cannot commit it soon if too few have even the last entry that needed a
+    // witness.
+    return !Quorum.isReached(
+            membership,
+            seat ->
+                !seat.isWitness()
+                    && followers.isResponsive(seat)
+                    && followers.getMatchValue(seat) >= promptlySentIndex.value())
         || context.timers.isPassDue(awaitedSinceTime + context.timing.hedgeDelay());
   }
 
@@ -52,12 +66,21 @@ public final class WitnessReplicator {
     long readRound = witness.getRequestedReadRound();
     MembershipEntry membership = log.findMembershipAt(held.index());
     if (membership == null || !held.term().equals(context.getTerm())) {
-      context.send(witness.getPeer(), new Message.WitnessUpdate(null, null, LogIndex.ZERO, null, readRound));
+      context.send(
+          witness.getPeer(), new Message.WitnessUpdate(null, null, LogIndex.ZERO, null, readRound));
       return;
     }
     MembershipEntry committed = log.findCommittedMembership();
     boolean holdsMembership = witness.getMatchIndex().isAtLeast(membership.index());
-    boolean holdsCommitted = committed == null || witness.getCommitIndex().isAtLeast(committed.index());
-    context.send(witness.getPeer(), new Message.WitnessUpdate(held, holdsMembership ? null : membership, log.getCommitIndex(), holdsCommitted ? null : committed, readRound));
+    boolean holdsCommitted =
+        committed == null || witness.getCommitIndex().isAtLeast(committed.index());
+    context.send(
+        witness.getPeer(),
+        new Message.WitnessUpdate(
+            held,
+            holdsMembership ? null : membership,
+            log.getCommitIndex(),
+            holdsCommitted ? null : committed,
+            readRound));
   }
 }

@@ -1,8 +1,8 @@
 package io.rejoindb.consensus.state;
 
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Timing;
+import org.jspecify.annotations.Nullable;
 
 /** The leader that this process hears from, which may be itself. */
 public final class LeaderContact {
@@ -14,7 +14,7 @@ public final class LeaderContact {
   private long lossTime;
 
   LeaderContact(Peer self, Timers timers, Timing timing) {
-this.self = self;
+    this.self = self;
     this.timers = timers;
     this.timing = timing;
   }
@@ -38,14 +38,24 @@ this.self = self;
 
   /** Returns the leader, or null if none was heard within the election timeout. */
   public @Nullable Peer findLeader() {
-    if (leader != null && !isSelfLeading() && timers.isDue(lastContactTime + timing.electionTimeout())) { clearLeader(); }
+    if (leader != null
+        && !isSelfLeading()
+        && timers.isDue(lastContactTime + timing.electionTimeout())) {
+      clearLeader();
+    }
     return leader;
   }
 
-  public boolean isSelfLeading() { return self.equals(leader); }
+  public boolean isSelfLeading() {
+    return self.equals(leader);
+  }
 
-  public boolean hasLeader() { return findLeader() != null; }
+  public boolean hasLeader() {
+    return findLeader() != null;
+  }
 
   /** Returns when the last leader was lost, or 0 if none was ever heard. */
-  public long getLossTime() { return lossTime; }
+  public long getLossTime() {
+    return lossTime;
+  }
 }

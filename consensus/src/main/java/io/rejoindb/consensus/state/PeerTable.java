@@ -1,26 +1,28 @@
 package io.rejoindb.consensus.state;
 
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.rejoindb.consensus.model.Generation;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Seat;
 import java.util.Set;
-import io.rejoindb.consensus.model.Timing;
+import org.jspecify.annotations.Nullable;
 
 /** The connected processes of the group with their latest reports, and who is known to be gone. */
 public final class PeerTable {
   /** A process with its latest report. */
   public record PeerReport(Peer peer, Report report) {
-    public MemberName name() { return peer.name(); }
+    public MemberName name() {
+      return peer.name();
+    }
   }
 
   private static final class Connection {
@@ -43,23 +45,34 @@ public final class PeerTable {
     this.timing = timing;
   }
 
-  public void addPeer(Peer peer) { connections.computeIfAbsent(peer, _ -> new Connection()).lastHeardTime = timers.now(); }
+  public void addPeer(Peer peer) {
+    connections.computeIfAbsent(peer, _ -> new Connection()).lastHeardTime = timers.now();
+  }
 
-  public void removePeer(Peer peer) { connections.remove(peer); }
+  public void removePeer(Peer peer) {
+    connections.remove(peer);
+  }
 
   /** Notes a message from {@code peer}, and returns whether it is connected. */
   public boolean recordContact(Peer peer) {
     Connection connection = connections.get(peer);
-    if (connection != null) { connection.lastHeardTime = timers.now(); }
+    if (connection != null) {
+      connection.lastHeardTime = timers.now();
+    }
     return connection != null;
   }
 
   /** Stores the announcement, and returns false if a later one has arrived already. */
   public boolean recordAnnouncement(Peer peer, Message.Announcement announcement) {
     Connection connection = connections.get(peer);
-    if (connection == null) { return false; }
-    connection.answeredProbeNumber = Math.max(connection.answeredProbeNumber, announcement.probeNumber());
-    if (announcement.sequence() <= connection.announcementSequence) { return false; }
+    if (connection == null) {
+      return false;
+    }
+    connection.answeredProbeNumber =
+        Math.max(connection.answeredProbeNumber, announcement.probeNumber());
+    if (announcement.sequence() <= connection.announcementSequence) {
+      return false;
+    }
     connection.announcementSequence = announcement.sequence();
     connection.report = announcement.report();
     return true;
@@ -70,7 +83,9 @@ public final class PeerTable {
     return connection != null && connection.answeredProbeNumber >= probeNumber;
   }
 
-  public Set<Peer> getConnectedPeers() { return Collections.unmodifiableSet(connections.keySet()); }
+  public Set<Peer> getConnectedPeers() {
+    return Collections.unmodifiableSet(connections.keySet());
+  }
 
   public @Nullable Report findReport(Peer peer) {
     Connection connection = connections.get(peer);
@@ -91,10 +106,16 @@ public final class PeerTable {
 
   /** Notes that the process in {@code seat} announced its shutdown or refuses connections. */
   public void markGone(Seat seat) {
-    if (seat.generation() != null) { goneGenerations.put(seat.name(), seat.generation()); }
+    if (seat.generation() != null) {
+      goneGenerations.put(seat.name(), seat.generation());
+    }
   }
 
-  public void clearGone(Seat seat) { goneGenerations.remove(seat.name()); }
+  public void clearGone(Seat seat) {
+    goneGenerations.remove(seat.name());
+  }
 
-  public boolean isGone(Seat seat) { return seat.generation() != null && seat.generation().equals(goneGenerations.get(seat.name())); }
+  public boolean isGone(Seat seat) {
+    return seat.generation() != null && seat.generation().equals(goneGenerations.get(seat.name()));
+  }
 }

@@ -1,8 +1,9 @@
 package io.rejoindb.consensus.state;
 
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.port.ReplicaStorage;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 /** The {@link DurableState} in effect, and the last one known to be on the volume. */
 public final class PersistentState {
@@ -13,7 +14,12 @@ public final class PersistentState {
   private DurableState current;
   private DurableState durable;
 
-  PersistentState(DurableState initial, boolean writable, ReplicaStorage storage, WriteTracker writes, Timers timers) {
+  PersistentState(
+      DurableState initial,
+      boolean writable,
+      ReplicaStorage storage,
+      WriteTracker writes,
+      Timers timers) {
     this.current = initial;
     this.durable = initial;
     this.writable = writable;
@@ -22,9 +28,13 @@ public final class PersistentState {
     this.timers = timers;
   }
 
-  public DurableState getCurrent() { return current; }
+  public DurableState getCurrent() {
+    return current;
+  }
 
-  public DurableState getDurable() { return durable; }
+  public DurableState getDurable() {
+    return durable;
+  }
 
   /** Takes effect at once, and is saved in order with the log. */
   public void update(DurableState next) {
@@ -37,7 +47,9 @@ public final class PersistentState {
     }
   }
 
-  boolean isGenerationDurable() { return current.generations().getLast().equals(durable.generations().getLast()); }
+  boolean isGenerationDurable() {
+    return current.generations().getLast().equals(durable.generations().getLast());
+  }
 
   private void markDurable(DurableState saved) {
     durable = saved;

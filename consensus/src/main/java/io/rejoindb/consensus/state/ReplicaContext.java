@@ -1,27 +1,28 @@
 package io.rejoindb.consensus.state;
 
-import java.util.ArrayList;
-import io.rejoindb.consensus.model.DurableState;
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
-import java.util.HashSet;
 import io.rejoindb.consensus.model.History;
-import java.util.List;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.port.Ports;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Seat;
-import java.util.Set;
-import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import io.rejoindb.consensus.port.Ports;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What every part of one core uses: identity, time, term, peers and the ports. */
 public final class ReplicaContext {
@@ -40,31 +41,58 @@ public final class ReplicaContext {
   private boolean leaving;
   private boolean storageStalled;
 
-  public ReplicaContext(ReplicaIdentity identity, DurableState foundState, Timing timing, Ports ports, long hostTime) {
+  public ReplicaContext(
+      ReplicaIdentity identity,
+      DurableState foundState,
+      Timing timing,
+      Ports ports,
+      long hostTime) {
     this.identity = identity;
     this.timing = timing;
     this.ports = ports;
     this.timers = new Timers(timing, hostTime);
     this.writes = new WriteTracker(timers, this::isStopped);
-    DurableState initialState = ownsVolume() ? foundState : foundState.withNewGeneration(GenerationId.draw(ports.random()));
+    DurableState initialState =
+        ownsVolume() ? foundState : foundState.withNewGeneration(GenerationId.draw(ports.random()));
     this.state = new PersistentState(initialState, ownsVolume(), ports.storage(), writes, timers);
     this.peers = new PeerTable(timers, timing);
     this.leaderContact = new LeaderContact(identity.self(), timers, timing);
     openedGenerations.add(getGeneration());
   }
 
-  public Peer getSelf() { return identity.self(); }
-  public MemberName getName() { return identity.self().name(); }
-  public boolean ownsVolume() { return identity.volumeUse() == VolumeUse.OWN; }
-  public Term getTerm() { return state.getCurrent().term(); }
-  public @Nullable History getHistory() { return state.getCurrent().history(); }
-  public GenerationId getGeneration() { return state.getCurrent().generations().getLast(); }
+  public Peer getSelf() {
+    return identity.self();
+  }
+
+  public MemberName getName() {
+    return identity.self().name();
+  }
+
+  public boolean ownsVolume() {
+    return identity.volumeUse() == VolumeUse.OWN;
+  }
+
+  public Term getTerm() {
+    return state.getCurrent().term();
+  }
+
+  public @Nullable History getHistory() {
+    return state.getCurrent().history();
+  }
+
+  public GenerationId getGeneration() {
+    return state.getCurrent().generations().getLast();
+  }
 
   /** Returns whether this process, and not an earlier one on its volume, opened {@code id}. */
-  public boolean hasOpened(GenerationId id) { return openedGenerations.contains(id); }
+  public boolean hasOpened(GenerationId id) {
+    return openedGenerations.contains(id);
+  }
 
   /** Registers what a part does when the term rises or the log is replaced beneath it. */
-  public void addRoleReset(Runnable reset) { roleResets.add(reset); }
+  public void addRoleReset(Runnable reset) {
+    roleResets.add(reset);
+  }
 
   /** Ends any leadership, campaign or recovery of this process. */
   public void resetRoles() {
@@ -74,11 +102,15 @@ public final class ReplicaContext {
 
   /** Moves to {@code term} if it is later than the current one. */
   public void observeTerm(Term term) {
-    if (term.isAfter(getTerm())) { enterTerm(state.getCurrent().withVote(term, null)); }
+    if (term.isAfter(getTerm())) {
+      enterTerm(state.getCurrent().withVote(term, null));
+    }
   }
 
   /** Moves to the next term with a vote for this process. */
-  public void voteForSelf() { enterTerm(state.getCurrent().withVote(getTerm().next(), getGeneration())); }
+  public void voteForSelf() {
+    enterTerm(state.getCurrent().withVote(getTerm().next(), getGeneration()));
+  }
 
   /**
    * Promises {@code term} to a recovery's coordinator (null for this process) and opens a new
@@ -87,7 +119,11 @@ public final class ReplicaContext {
   public void promiseTerm(Term term, @Nullable GenerationId coordinator) {
     GenerationId generation = GenerationId.draw(ports.random());
     openedGenerations.add(generation);
-    enterTerm(state.getCurrent().withNewGeneration(generation).withVote(term, coordinator == null ? generation : coordinator));
+    enterTerm(
+        state
+            .getCurrent()
+            .withNewGeneration(generation)
+            .withVote(term, coordinator == null ? generation : coordinator));
   }
 
   private void enterTerm(DurableState next) {
@@ -101,23 +137,37 @@ public final class ReplicaContext {
   public void send(Peer peer, Message message) {
     if (!stopped && state.isGenerationDurable()) {
       History history = getHistory();
-      ports.network().send(peer, new Envelope(history == null ? null : history.id(), getGeneration(), getTerm(), message));
+      ports
+          .network()
+          .send(
+              peer,
+              new Envelope(
+                  history == null ? null : history.id(), getGeneration(), getTerm(), message));
     }
   }
 
-  public void broadcast(Message message) { peers.getConnectedPeers().forEach(peer -> send(peer, message)); }
+  public void broadcast(Message message) {
+    peers.getConnectedPeers().forEach(peer -> send(peer, message));
+  }
 
-  public void emitEvent(ReplicaEvent.Kind kind, String detail) { emitEvent(kind, getName(), detail); }
+  public void emitEvent(ReplicaEvent.Kind kind, String detail) {
+    emitEvent(kind, getName(), detail);
+  }
 
-  public void emitEvent(ReplicaEvent.Kind kind, MemberName member, String detail) { ports.listener().onEvent(new ReplicaEvent(kind, member, detail)); }
+  public void emitEvent(ReplicaEvent.Kind kind, MemberName member, String detail) {
+    ports.listener().onEvent(new ReplicaEvent(kind, member, detail));
+  }
 
   /** Returns a random duration from {@code minimum} up to twice that. */
-  public long drawBackoff(long minimum) { return minimum + ports.random().nextLong(minimum); }
+  public long drawBackoff(long minimum) {
+    return minimum + ports.random().nextLong(minimum);
+  }
 
   /** Returns an order of preference among seats that differs by group, so that leaders spread. */
   public int getRank(Membership membership, Seat seat) {
     int dataSeatCount = membership.countSeats(candidate -> !candidate.isWitness());
-    return Math.floorMod(membership.seats().indexOf(seat) - identity.group().value(), dataSeatCount);
+    return Math.floorMod(
+        membership.seats().indexOf(seat) - identity.group().value(), dataSeatCount);
   }
 
   public void stop(StopReason reason, String detail) {
@@ -128,9 +178,17 @@ public final class ReplicaContext {
     }
   }
 
-  public boolean isStopped() { return stopped; }
-  public boolean isLeaving() { return leaving; }
-  public boolean isStorageStalled() { return storageStalled; }
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public boolean isLeaving() {
+    return leaving;
+  }
+
+  public boolean isStorageStalled() {
+    return storageStalled;
+  }
 
   public void markLeaving() {
     leaving = true;
@@ -140,8 +198,11 @@ public final class ReplicaContext {
   public void setStorageStalled(boolean stalled) {
     if (stalled != storageStalled) {
       storageStalled = stalled;
-      emitEvent(stalled ? ReplicaEvent.Kind.STORAGE_STALLED : ReplicaEvent.Kind.STORAGE_RESUMED,
-          stalled ? "a write to the volume has not completed in time" : "writes to the volume complete again");
+      emitEvent(
+          stalled ? ReplicaEvent.Kind.STORAGE_STALLED : ReplicaEvent.Kind.STORAGE_RESUMED,
+          stalled
+              ? "a write to the volume has not completed in time"
+              : "writes to the volume complete again");
     }
   }
 }

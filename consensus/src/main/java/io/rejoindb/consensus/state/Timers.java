@@ -6,7 +6,8 @@ import io.rejoindb.consensus.model.Timing;
  * The core's time, and when it next has work.
  *
  * <p>Every pass moves data. Decisions that are not on the request path (elections, membership,
- * recovery) are made in a <em>review</em>, which runs when an event requests it or a deadline passes.
+ * recovery) are made in a <em>review</em>, which runs when an event requests it or a deadline
+ * passes.
  */
 public final class Timers {
   /** A time from which every timeout has expired. */
@@ -40,30 +41,44 @@ public final class Timers {
   }
 
   /** Returns the nanoseconds for which the core has run. */
-  public long now() { return now; }
+  public long now() {
+    return now;
+  }
 
   /** Returns whether {@code deadline} has passed. If not, schedules a review for it. */
   public boolean isDue(long deadline) {
-    if (now >= deadline) { return true; }
+    if (now >= deadline) {
+      return true;
+    }
     scheduleReview(deadline);
     return false;
   }
 
-  public void scheduleReview(long deadline) { reviewDeadline = Math.min(reviewDeadline, deadline); }
+  public void scheduleReview(long deadline) {
+    reviewDeadline = Math.min(reviewDeadline, deadline);
+  }
 
-  public void requestReview() { scheduleReview(now); }
+  public void requestReview() {
+    scheduleReview(now);
+  }
 
   /** Like {@link #isDue} for the request path: schedules only a pass, and only the next one. */
   public boolean isPassDue(long deadline) {
-    if (now >= deadline) { return true; }
+    if (now >= deadline) {
+      return true;
+    }
     passDeadline = Math.min(passDeadline, deadline);
     return false;
   }
 
-  public boolean isReviewDue() { return now >= reviewDeadline; }
+  public boolean isReviewDue() {
+    return now >= reviewDeadline;
+  }
 
   /** Forgets all deadlines. The review that follows schedules those that still apply. */
-  public void beginReview() { reviewDeadline = now + maxReviewInterval; }
+  public void beginReview() {
+    reviewDeadline = now + maxReviewInterval;
+  }
 
   /** Ends a pass, and returns the host time of the next one. */
   public long takeHostDeadline() {

@@ -1,11 +1,12 @@
 package io.rejoindb.consensus.state;
 
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.Deque;
 import java.util.List;
-import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import java.util.function.BooleanSupplier;
 
 /** Tracks the ordered writes to the volume, so that a reply can wait for those before it. */
 public final class WriteTracker {
@@ -28,16 +29,24 @@ public final class WriteTracker {
     return () -> {
       checkInvariant(write.equals(pendingWrites.pollFirst()), "writes complete in order", write);
       for (Runnable waiter : write.waiters()) {
-        if (!isStopped.getAsBoolean()) { waiter.run(); }
+        if (!isStopped.getAsBoolean()) {
+          waiter.run();
+        }
       }
     };
   }
 
   /** Runs {@code action} once every write submitted so far is durable. */
   public void runWhenDurable(Runnable action) {
-    if (pendingWrites.isEmpty()) { action.run(); } else { pendingWrites.getLast().waiters().add(action); }
+    if (pendingWrites.isEmpty()) {
+      action.run();
+    } else {
+      pendingWrites.getLast().waiters().add(action);
+    }
   }
 
   /** Returns when the oldest pending write was submitted, or {@link Timers#NEVER}. */
-  public long getOldestSubmitTime() { return pendingWrites.isEmpty() ? Timers.NEVER : pendingWrites.getFirst().submitTime(); }
+  public long getOldestSubmitTime() {
+    return pendingWrites.isEmpty() ? Timers.NEVER : pendingWrites.getFirst().submitTime();
+  }
 }
