@@ -22,6 +22,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +52,8 @@ public final class Volume implements ImageProvider, Closeable {
   private final AtomicLong exportCount = new AtomicLong();
   private final LogRetention retention;
 
-  /** Held to replace or close {@link #data}, and by background work that uses its store. */
-  private final Object dataLock = new Object();
+  /** Written to replace or close {@link #data}; read by background work that uses its store. */
+  private final ReadWriteLock dataLock = new ReentrantReadWriteLock();
 
   private volatile OpenData data;
   private volatile boolean imageStaged;
@@ -156,8 +159,7 @@ public final class Volume implements ImageProvider, Closeable {
    * @return the log's base
    */
   public LogPosition runMaintenance() throws IOException {
-    synchronized (dataLock) {
-      checkOpen();
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
       root.deleteReplacedData();
       Log log = data.log();
       try {
@@ -181,8 +183,7 @@ public final class Volume implements ImageProvider, Closeable {
     try {
       History history = getState().history();
       Log log;
-      synchronized (dataLock) {
-        checkOpen();
+      try (Closeable _ = lockOpenData(dataLock.readLock())) {
         if (history == null) {
           throw new ImageUnavailableException("the volume belongs to no history yet");
         }
@@ -222,8 +223,7 @@ public final class Volume implements ImageProvider, Closeable {
   public void installImage() throws IOException {
     checkInvariant(
         imageStaged, "an image is staged before it is installed", root.getStagingDirectory());
-    synchronized (dataLock) {
-      checkOpen();
+    try (Closeable _ = lockOpenData(dataLock.writeLock())) {
       root.switchToStagedData();
       imageStaged = false;
       close();
@@ -247,18 +247,25 @@ public final class Volume implements ImageProvider, Closeable {
   /** Closes the log and the store. It does not release the disk's lock. */
   @Override
   public void close() throws IOException {
-    synchronized (dataLock) {
+    dataLock.writeLock().lock();
+    try {
       if (!closed) {
         closed = true;
         data.close();
       }
+    } finally {
+      dataLock.writeLock().unlock();
     }
   }
 
-  private void checkOpen() throws IOException {
+  /** Acquires {@code lock}, and returns what releases it. */
+  private Closeable lockOpenData(Lock lock) throws IOException {
+    lock.lock();
     if (closed) {
+      lock.unlock();
       throw new ImageUnavailableException("the volume is closed");
     }
+    return lock::unlock;
   }
 
   private final class ReplicaDataFormat implements VolumeRoot.DataFormat<OpenData> {

@@ -64,8 +64,8 @@ final class SegmentPool implements Closeable {
     }
     SegmentWriter writer = new SegmentWriter(disk, directory, id, options, 0);
     try {
-      writer.preallocate(sizeBytes);
       disk.syncDirectory(directory);
+      writer.preallocate(sizeBytes);
     } catch (IOException failure) {
       recyclable.addFirst(id);
       writer.close();

@@ -1,0 +1,216 @@
+package io.rejoindb.storage;
+
+import static io.rejoindb.storage.Fixtures.BLOCK;
+import static io.rejoindb.storage.Fixtures.SMALL;
+import static io.rejoindb.storage.Fixtures.createEntries;
+import static io.rejoindb.storage.Fixtures.createOwner;
+import static io.rejoindb.storage.Fixtures.createPosition;
+import static io.rejoindb.storage.Fixtures.fingerprintTree;
+import static io.rejoindb.storage.Fixtures.flipBit;
+import static io.rejoindb.storage.Fixtures.listSorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.identity.IdentityFiles;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRefusedException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VolumeTest {
+  private static final VolumeOwner OWNER = createOwner(0, 1);
+
+  @TempDir Path directory;
+  private TestVolume subject;
+
+  @BeforeEach
+  void openVolume() throws IOException {
+    Files.createDirectory(directory.resolve("lost+found"));
+    subject = new TestVolume(directory, OWNER);
+    subject.joinHistory();
+  }
+
+  @AfterEach
+  void closeVolume() throws IOException {
+    subject.close();
+  }
+
+  @Test
+  void everyOpenAddsAGenerationAndKeepsTheRest() throws IOException {
+    DurableState before = subject.volume.getState();
+    subject.reopen();
+    DurableState after = subject.volume.getState();
+    assertThat(after.generations()).hasSize(2).doesNotHaveDuplicates();
+    assertThat(after).isEqualTo(before.withNewGeneration(after.generations().getLast()));
+  }
+
+  @Test
+  void theSummaryHasTheAppliedMembershipAndEveryLaterOne() throws IOException {
+    List<LogEntry> entries = new ArrayList<>();
+    for (int index = 1; index <= 4; index++) {
+      entries.add(
+          new MembershipEntry(createPosition(index / 2 + 1, index), new Membership(List.of())));
+    }
+    subject.volume.appendEntries(entries);
+    subject.volume.applyEntries(entries.subList(0, 2));
+    subject.stores.current.requestFlush();
+    subject.reopen();
+    LogSummary summary = subject.volume.getLogSummary();
+    assertThat(summary.memberships()).isEqualTo(entries.subList(1, 4));
+    assertThat(summary.appliedIndex().value()).isEqualTo(2);
+    assertThat(summary.termStarts())
+        .containsExactly(createPosition(1, 1), createPosition(2, 2), createPosition(3, 4));
+  }
+
+  @Test
+  void anotherMemberGroupOrClusterIsRefused() throws IOException {
+    VolumeOwner otherCluster =
+        new VolumeOwner(new ClusterId(new UUID(9, 9)), OWNER.group(), OWNER.member());
+    for (VolumeOwner claimant : List.of(createOwner(0, 2), createOwner(1, 1), otherCluster)) {
+      assertRefusedAndUnchanged(claimant, "belongs to member orders-0-1 of group 0");
+    }
+  }
+
+  @Test
+  void unrelatedFilesAreRefused() throws IOException {
+    subject.volume.close();
+    for (String name : subject.disk.list(Disk.ROOT)) {
+      subject.disk.deleteRecursively(name);
+    }
+    Files.writeString(directory.resolve("invoices.csv"), "1,2");
+    assertRefusedAndUnchanged(OWNER, "unrelated files, such as [invoices.csv]");
+  }
+
+  @Test
+  void twoDamagedIdentityCopiesAreRefused() throws IOException {
+    flipBit(directory.resolve("identity-a"), 30);
+    flipBit(directory.resolve("identity-b"), 30);
+    assertRefusedAndUnchanged(OWNER, "neither copy");
+  }
+
+  @Test
+  void anUnknownVersionInEitherCopyIsRefused() throws IOException {
+    ByteBuffer copy =
+        ByteBuffer.wrap(Files.readAllBytes(directory.resolve("identity-b"))).putInt(16, 2);
+    copy.putInt(8, Checksums.compute(copy.slice(16, copy.getInt(12))));
+    Files.write(directory.resolve("identity-b"), copy.array());
+    assertRefusedAndUnchanged(OWNER, "format version 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity-a", "identity-b"})
+  void oneDamagedIdentityCopyIsRepairedWithoutLosingASave(String name) throws IOException {
+    flipBit(directory.resolve(name), 19);
+    subject.reopen();
+    assertThat(subject.volume.getState().term().value()).isEqualTo(7);
+    assertThat(IdentityFiles.read(subject.disk).getDamagedNames()).isEmpty();
+  }
+
+  @Test
+  void aCorruptLogIsSetAside() throws IOException {
+    subject.commitEach(createEntries(1, 1, 3, 100));
+    flipBit(listSorted(directory.resolve("data-1/log")).getFirst(), BLOCK + 50);
+    assertSetAsideAtOpen();
+  }
+
+  @Test
+  void aCorruptStoreIsSetAside() throws IOException {
+    subject.commitEach(createEntries(1, 1, 3, 100));
+    subject.stores.current.requestFlush();
+    flipBit(directory.resolve("data-1/store/entries"), 50);
+    assertSetAsideAtOpen();
+  }
+
+  @Test
+  void aLostLastBatchIsCorruptionIfTheStoreHasAppliedIt() throws IOException {
+    subject.commitEach(createEntries(1, 1, 3, 100));
+    subject.stores.current.requestFlush();
+    flipBit(listSorted(directory.resolve("data-1/log")).getFirst(), 3 * BLOCK + 50);
+    assertSetAsideAtOpen();
+  }
+
+  @Test
+  void aStoreThatIsBehindTheCompactedLogIsCorruption() throws IOException {
+    subject.commitEach(createEntries(1, 1, 100, 100));
+    Files.delete(directory.resolve("data-1/store/entries"));
+    assertSetAsideAtOpen();
+  }
+
+  @Test
+  void settingDataAsideDeletesNothing() throws IOException {
+    subject.commitEach(createEntries(1, 1, 3, 100));
+    Map<Path, String> before = fingerprintTree(directory.resolve("data-1/log"));
+    subject.volume.setDataAside();
+    subject.reopen();
+    subject.volume.runMaintenance();
+    assertEmptyWithTerm();
+    assertThat(fingerprintTree(directory.resolve("set-aside-1/log"))).isEqualTo(before);
+  }
+
+  @Test
+  void compactionBoundsTheLogAndNeverPassesTheFlushedIndex() throws IOException {
+    List<LogEntry> entries = createEntries(1, 1, 200, 100);
+    subject.commitEach(entries);
+    long base = subject.volume.runMaintenance().index().value();
+    assertThat(base)
+        .isPositive()
+        .isLessThanOrEqualTo(subject.stores.current.getFlushedIndex().value());
+    assertThat(listSorted(directory.resolve("data-1/log"))).hasSizeLessThanOrEqualTo(8);
+    assertThat(subject.readFrom(base)).isEmpty();
+    assertThat(subject.readFrom(base + 1)).isEqualTo(entries.subList((int) base, 200));
+  }
+
+  @Test
+  void aPinHoldsTheLogUpToItsOwnBound() throws IOException {
+    subject.volume.retainLog(new LogIndex(1));
+    subject.commitEach(createEntries(1, 1, 50, 100));
+    assertThat(subject.readFrom(1)).hasSize(50);
+    subject.commitEach(createEntries(1, 51, 120, 100));
+    assertThat(subject.readFrom(1)).isEmpty();
+    assertThat(subject.volume.getLogSizeBytes()).isGreaterThanOrEqualTo(SMALL.maxPinnedBytes());
+  }
+
+  private void assertRefusedAndUnchanged(VolumeOwner claimant, String reason) throws IOException {
+    subject.volume.close();
+    Map<Path, String> before = fingerprintTree(directory);
+    assertThatThrownBy(() -> subject.openAs(claimant))
+        .isInstanceOf(VolumeRefusedException.class)
+        .hasMessageContaining(reason);
+    assertThat(fingerprintTree(directory)).isEqualTo(before);
+  }
+
+  private void assertSetAsideAtOpen() throws IOException {
+    subject.reopen();
+    assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
+    assertThat(directory.resolve("set-aside-1/log")).isNotEmptyDirectory();
+    assertEmptyWithTerm();
+  }
+
+  private void assertEmptyWithTerm() {
+    assertThat(subject.volume.getLogSummary()).isEqualTo(LogSummary.EMPTY);
+    assertThat(subject.volume.getState().generations()).hasSize(1);
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.getState().term().value()).isEqualTo(7);
+  }
+}

@@ -1,0 +1,71 @@
+package io.rejoindb.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskTest {
+  @TempDir Path parent;
+  private Path directory;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    directory = Files.createDirectory(parent.resolve("volume"));
+  }
+
+  @Test
+  void theLockIsExclusiveNamesItsHolderAndEndsWithClose() throws IOException {
+    try (LocalDisk _ = LocalDisk.lock(directory)) {
+      assertThatThrownBy(() -> LocalDisk.lock(directory))
+          .isInstanceOf(VolumeLockedException.class)
+          .hasMessageEndingWith("process " + ProcessHandle.current().pid());
+    }
+    LocalDisk.lock(directory).close();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void aReplacementDirectoryIsDetectedAndNeverWrittenTo() throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      disk.checkAttached();
+      Path moved = Files.move(directory, parent.resolve("moved"));
+      assertThatThrownBy(disk::checkAttached).hasMessageContaining("renamed or removed");
+      Files.createDirectory(directory);
+      assertThatThrownBy(disk::checkAttached).hasMessageContaining("replaced");
+      disk.open("file", OpenMode.WRITE).close();
+      assertThat(moved.resolve("file")).exists();
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aClosedDiskCannotReachAReusedDescriptor() throws IOException {
+    LocalDisk disk = LocalDisk.lock(directory);
+    disk.close();
+    assertThatThrownBy(() -> disk.open("file", OpenMode.WRITE))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aDirectWriteLargerThanTheTransferBufferIsReadBack() throws IOException {
+    byte[] bytes = new byte[(3 << 20) + LocalDisk.BLOCK_SIZE];
+    new Random(1).nextBytes(bytes);
+    try (LocalDisk disk = LocalDisk.lock(directory);
+        DiskFile file = disk.open("file", OpenMode.DIRECT_WRITE)) {
+      file.write(ByteBuffer.wrap(bytes), 0);
+      assertThat(disk.readAllBytes("file")).isEqualTo(bytes);
+      assertThatThrownBy(() -> file.read(ByteBuffer.allocate(LocalDisk.BLOCK_SIZE), bytes.length))
+          .isInstanceOf(EOFException.class);
+    }
+  }
+}
