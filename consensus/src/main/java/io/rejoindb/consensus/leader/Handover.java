@@ -58,7 +58,7 @@ final class Handover {
             .max(
                 Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
                     .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
-                    .thenComparing(voter -> getAdmissionNumber(voter))
+                    .thenComparingLong(this::getAdmissionNumber)
                     .thenComparing(Progress::getMatchIndex));
     if (best.isEmpty()) {
       return RequestResult.reject(
