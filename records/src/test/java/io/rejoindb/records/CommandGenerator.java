@@ -1,0 +1,146 @@
+package io.rejoindb.records;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Draws standard commands on a few keys of one slot, with valid and invalid arguments. */
+final class CommandGenerator {
+  /** Each word in lower case is a placeholder, and one that ends in {@code ?} is optional. */
+  static final List<String> TEMPLATES =
+      """
+      GET key
+      MGET key key? key?
+      SET key value
+      SET key value option? option? option?
+      SETNX key value
+      SETEX key seconds value
+      PSETEX key millis value
+      GETSET key value
+      GETDEL key
+      GETEX key option? option?
+      DELIFEQ key value
+      MSET key value pair? key?
+      MSETNX key value pair?
+      MSETEX 2 key value pair option? option?
+      APPEND key value
+      STRLEN key
+      GETRANGE key offset offset
+      SUBSTR key offset offset
+      SETRANGE key offset value
+      GETBIT key offset
+      SETBIT key offset bit
+      LCS key key lcs? lcs?
+      INCR key
+      DECR key
+      INCRBY key number
+      DECRBY key number
+      INCRBYFLOAT key number
+      HSET key field value
+      HSET key field value field value field?
+      HSET key many
+      HMSET key field value
+      HSETNX key field value
+      HGET key field
+      HMGET key field field?
+      HGETALL key
+      HGETDEL key FIELDS bit field
+      HGETDEL key FIELDS 2 field field
+      HDEL key field field? field?
+      HEXISTS key field
+      HLEN key
+      HSTRLEN key field
+      HKEYS key
+      HVALS key
+      HINCRBY key field number
+      HINCRBYFLOAT key field number
+      HRANDFIELD key 1000
+      HSCAN key 0 COUNT 1000 scan? NOVALUES
+      DEL key key?
+      UNLINK key
+      EXISTS key key? key?
+      TOUCH key key?
+      TYPE key
+      RENAME key key
+      RENAMENX key key
+      COPY key key REPLACE?
+      EXPIRE key seconds
+      PEXPIRE key millis
+      EXPIREAT key unix condition? condition?
+      PEXPIREAT key unixms condition?
+      TTL key
+      PTTL key
+      EXPIRETIME key
+      PEXPIRETIME key
+      PERSIST key
+      SCAN 0 COUNT 1000 scan? scan?
+      KEYS pattern
+      DBSIZE
+      """
+          .lines()
+          .toList();
+
+  private static final String NUMBERS =
+      "0|1|-1|7|-0|+1|01|1.5|-0.1|0.1|0.2|3.0e3|1e-20|5.|.5|1e300|inf|nan|x||9223372036854775807"
+          + "|-9223372036854775808|9223372036854775808|123456789.123456789";
+
+  private static final Map<String, String> CHOICES =
+      Map.ofEntries(
+          Map.entry("key", "{t}a|{t}b|{t}c|{t}ab|{t}\u00ff|{t}[x]"),
+          Map.entry("pair", "key value"),
+          Map.entry("field", "f|g|h||f1|f77"),
+          Map.entry("number", NUMBERS),
+          Map.entry("value", "number|number|hello|yellow|\u0000\r\n\u00ff|long"),
+          Map.entry("offset", "0|1|2|5|-1|-2|-7|40|-100|x"),
+          Map.entry("bit", "0|1|1|2"),
+          Map.entry("seconds", "100000|200000|0|-1|x|9223372036854775807"),
+          Map.entry("millis", "300000000|0|-5|1.5|9223372036854775807"),
+          Map.entry("unix", "4000000000|4100000000|1|0|-1|9223372036854775807"),
+          Map.entry("unixms", "4000000000499|4100000000500|1000|9223372036854775807"),
+          Map.entry("condition", "NX|XX|GT|LT|gT|AB"),
+          Map.entry("lcs", "LEN|IDX|IDX|WITHMATCHLEN|MINMATCHLEN offset|X"),
+          Map.entry("scan", "MATCH pattern|MATCH pattern|TYPE Hash|TYPE String|TYPE X|COUNT 0|X"),
+          Map.entry("pattern", "*|{t}*|{t}a*|*[a-b]|*[^a]|{t}?|*\\[x\\]|f*7|?|*a*b|{t}[|*[b-a]?"),
+          Map.entry(
+              "option",
+              "NX|XX|GET|gEt|KEEPTTL|PERSIST|IFEQ value|EX seconds|PX millis|EXAT unix|PXAT unixms|X"));
+
+  private final Random random;
+
+  CommandGenerator(long seed) {
+    random = new Random(seed);
+  }
+
+  String drawCommand() {
+    if (random.nextInt(500) == 0) {
+      return random.nextBoolean() ? "FLUSHALL" : "FLUSHDB ASYNC";
+    }
+    List<String> words = new ArrayList<>();
+    expandTemplate(TEMPLATES.get(random.nextInt(TEMPLATES.size())), words, true);
+    if (words.size() == 2 && random.nextInt(50) == 0) {
+      words.removeLast();
+    }
+    return String.join(" ", words);
+  }
+
+  private void expandTemplate(String template, List<String> words, boolean allowsOptional) {
+    for (String token : template.split(" ", -1)) {
+      boolean isOptional = allowsOptional && token.endsWith("?");
+      String word = isOptional ? token.substring(0, token.length() - 1) : token;
+      if (isOptional && random.nextBoolean()) {
+        continue;
+      }
+      if (CHOICES.containsKey(word)) {
+        String[] choices = CHOICES.get(word).split("\\|", -1);
+        expandTemplate(choices[random.nextInt(choices.length)], words, false);
+      } else if (word.equals("many")) {
+        IntStream.range(0, random.nextInt(100, 300))
+            .forEach(index -> words.addAll(List.of("f" + index, "v" + index)));
+      } else {
+        words.add(word.equals("long") ? "ab".repeat(random.nextInt(300)) : word);
+      }
+    }
+  }
+}

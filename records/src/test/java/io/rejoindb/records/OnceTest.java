@@ -1,0 +1,124 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.TestConnection.splitWords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.records.keyspace.TokenPolicy;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OnceTest extends ServingFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryGetsTheFirstReplyOnAnyLeader(boolean isSequenced) {
+    byte[] token = createToken(isSequenced, 7);
+    assertThat(callOnce(client, token, "INCR a")).isEqualTo("1");
+    assertThat(callOnce(client, token, "incr a")).isEqualTo("1");
+    failOver();
+    assertThat(callOnce(client, token, "INCR a")).isEqualTo("1");
+    assertThat(callOnce(client, token, "DECR a")).startsWith("TOKENREUSED");
+    assertThat(callOnce(client, token, "INCR b")).startsWith("TOKENREUSED");
+    assertThat(client.call("GET a")).isEqualTo("1");
+  }
+
+  @Test
+  void remembersErrorsAndTransactionReplies() {
+    client.call("SET a text");
+    String error = client.call("RJ.ONCE a t1 INCR a");
+    client.call("FLUSHALL");
+    assertThat(client.call("RJ.ONCE a t1 INCR a")).isEqualTo(error).startsWith("ERR value");
+    String transaction = "RJ.ONCE a t2 RJ.TXN a IF a MISSING DO 4 HSET a f v DO 2 HGETALL a";
+    assertThat(client.call(transaction)).isEqualTo("[1 [1 {f v}]]");
+    assertThat(client.call(transaction)).isEqualTo("[1 [1 {f v}]]");
+  }
+
+  @Test
+  void tokenOfAnEntryThatWasLostRunsAgain() {
+    leader.setCommitHeld(true);
+    client.send("RJ.ONCE a t INCR a");
+    TestReplica.waitUntil(() -> leader.getUncommittedCount() == 1);
+    failOver();
+    assertThat(client.call("RJ.ONCE a t INCR a")).isEqualTo("1");
+  }
+
+  /** Numbers arrive in order, late and repeated, within one entry and across leaders. */
+  @Test
+  void sequencedTokensRunOnceInAnyOrder() {
+    Random random = new Random(1);
+    Map<Long, String> firstReplies = new HashMap<>();
+    for (int round = 0; round < 60; round++) {
+      List<Long> numbers = random.longs(40, round * 5L, round * 30L + 30).boxed().toList();
+      List<Request> requests =
+          numbers.stream()
+              .map(number -> createRequest(createToken(true, number), "INCR a"))
+              .toList();
+      List<String> expected = new ArrayList<>();
+      for (long number : numbers) {
+        firstReplies.putIfAbsent(number, Integer.toString(firstReplies.size() + 1));
+        expected.add(firstReplies.get(number));
+      }
+      assertThat(TestConnection.formatAll(client.send(requests))).isEqualTo(expected);
+      if (round % 7 == 0) {
+        failOver();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgetsATokenOnlyAfterItsWindow(boolean isSequenced) throws IOException {
+    Duration window = Duration.ofMillis(200);
+    TokenPolicy policy = new TokenPolicy(window, 1 << 20);
+    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy, 1 << 20)) {
+      TestConnection connection = replica.startServing().connect();
+      byte[] token = createToken(isSequenced, 1);
+      long startNanos = System.nanoTime();
+      assertThat(callOnce(connection, token, "INCR a")).isEqualTo("1");
+      replica.timeMillis.addAndGet(Duration.ofDays(1).toMillis());
+      TestReplica.waitUntil(() -> callOnce(connection, token, "INCR a").equals("2"));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(window.minusMillis(1));
+    }
+  }
+
+  @Test
+  void fullTableRefusesNewTokensAndKeepsOldOnes() throws IOException {
+    TokenPolicy policy = new TokenPolicy(Duration.ofHours(1), 10);
+    try (TestReplica replica = new TestReplica(directory.resolve("full"), policy, 1 << 20)) {
+      TestConnection connection = replica.startServing().connect();
+      assertThat(connection.call("RJ.ONCE a t1 INCR a")).isEqualTo("1");
+      assertThat(connection.call("RJ.ONCE a t2 INCR a")).startsWith("NOTAPPLIED");
+      assertThat(connection.call("RJ.ONCE a t1 INCR a")).isEqualTo("1");
+      assertThat(connection.call("GET a")).isEqualTo("1");
+    }
+  }
+
+  private static String callOnce(TestConnection connection, byte[] token, String command) {
+    return connection.call(createRequest(token, command));
+  }
+
+  private static Request createRequest(byte[] token, String command) {
+    byte[][] words = splitWords("RJ.ONCE key token " + command);
+    words[1] = words[4];
+    words[2] = token;
+    return TestConnection.createRequest(words);
+  }
+
+  private static byte[] createToken(boolean isSequenced, long number) {
+    return ByteBuffer.allocate(25)
+        .put((byte) (isSequenced ? 1 : 2))
+        .putLong(-1)
+        .putLong(-1)
+        .putLong(number)
+        .array();
+  }
+}

@@ -1,0 +1,75 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.TestConnection.format;
+import static io.rejoindb.records.TestConnection.getElements;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScanTest extends ServingFixture {
+  @Test
+  void scanReturnsEveryKeyOnceThroughFailovers() {
+    List<String> keys =
+        IntStream.range(0, 1500).mapToObj(index -> (index % 2 == 0 ? "{t}" : "") + index).toList();
+    callAll(keys.size(), index -> "SET " + keys.get(index) + " v");
+    assertThat(scanWithFailovers("SCAN %s COUNT 50")).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(scanWithFailovers("SCAN %s MATCH {t}1?"))
+        .containsExactly("{t}10", "{t}12", "{t}14", "{t}16", "{t}18");
+  }
+
+  @Test
+  void hscanReturnsEveryFieldOnceThroughFailovers() {
+    List<String> fields = IntStream.range(0, 1000).mapToObj(index -> "f" + index).toList();
+    callAll(fields.size(), index -> "HSET h " + fields.get(index) + " v");
+    assertThat(scanWithFailovers("HSCAN h %s COUNT 50 NOVALUES"))
+        .containsExactlyInAnyOrderElementsOf(fields);
+  }
+
+  /** All replicas of a test share one table of recent cursors, so this pushes a cursor out. */
+  @Test
+  void cursorInsideASlotWorksWithoutTheTableOfRecentCursors() {
+    callAll(1200, index -> "SET {t}%04d v".formatted(index));
+    String cursor = format(readPage("SCAN 0 COUNT 1").getFirst());
+    String expectedPage = client.call("SCAN " + cursor);
+    Runnable evictCursor = () -> callAll(1100, index -> "SCAN 0 COUNT " + (index + 30));
+    evictCursor.run();
+    assertThat(client.call("SCAN " + cursor)).isEqualTo(expectedPage).contains("[{t}0017 ");
+
+    client.call("DEL {t}0017");
+    assertThat(client.call("SCAN " + cursor)).contains("[{t}0000 ");
+  }
+
+  @Test
+  void randomCommandsReturnExistingNames() {
+    assertThat(client.call("RANDOMKEY")).isEqualTo("nil");
+    callAll(3000, index -> "HSET h f" + index + " v");
+    assertThat(client.call("RANDOMKEY")).isEqualTo("h");
+    assertThat(readPage("HRANDFIELD h 1200")).hasSize(1200).doesNotHaveDuplicates();
+    assertThat(readPage("HRANDFIELD h 5000")).hasSize(3000).doesNotHaveDuplicates();
+    assertThat(readPage("HRANDFIELD h -5000")).hasSize(5000);
+    assertThat(client.call("HEXISTS h " + client.call("HRANDFIELD h"))).isEqualTo("1");
+  }
+
+  private List<String> scanWithFailovers(String commandFormat) {
+    List<String> names = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<Reply> page = readPage(commandFormat.formatted(cursor));
+      cursor = format(page.get(0));
+      assertThat(Long.parseLong(cursor)).isLessThan(1L << 53);
+      assertThat(getElements(page.get(1)))
+          .hasSizeLessThan(70)
+          .allMatch(name -> names.add(format(name)));
+      failOver();
+    } while (!cursor.equals("0"));
+    return names;
+  }
+
+  private List<Reply> readPage(String command) {
+    return getElements(client.execute(TestConnection.splitWords(command)));
+  }
+}

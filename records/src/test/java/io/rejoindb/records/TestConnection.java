@@ -1,0 +1,150 @@
+package io.rejoindb.records;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Drives a pipeline as a network thread does. Commands are words separated by spaces. */
+final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
+  static final Reply NOT_LEADER = Reply.error("NOT_LEADER");
+
+  private final ExecutorService loop =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final RecordPipeline pipeline;
+  private final ArrayDeque<Map.Entry<Request, CompletableFuture<Reply>>> pending =
+      new ArrayDeque<>();
+  private volatile boolean canAcceptReplies = true;
+
+  TestConnection(RecordService service) {
+    pipeline = service.openPipeline(loop, this);
+  }
+
+  /** Executes a command, and returns its reply as {@link #format} prints it. */
+  String call(String command) {
+    return format(execute(splitWords(command)));
+  }
+
+  String call(Request request) {
+    return format(getReply(send(List.of(request)).getFirst()));
+  }
+
+  Reply execute(byte[]... words) {
+    Reply error = requireNonNull(CommandTable.find(words[0])).validate(words);
+    return error != null ? error : getReply(send(List.of(createRequest(words))).getFirst());
+  }
+
+  /** Submits {@code commands} as one batch, without waiting. */
+  List<CompletableFuture<Reply>> send(String... commands) {
+    return send(Stream.of(commands).map(TestConnection::parseRequest).toList());
+  }
+
+  List<CompletableFuture<Reply>> send(List<Request> requests) {
+    List<CompletableFuture<Reply>> replies =
+        requests.stream().map(_ -> new CompletableFuture<Reply>()).toList();
+    loop.execute(() -> {
+      for (int index = 0; index < requests.size(); index++) {
+        pending.add(Map.entry(requests.get(index), replies.get(index)));
+        pipeline.submit(requests.get(index));
+      }
+      pipeline.flush();
+    });
+    return replies;
+  }
+
+  /** Waits until the connection's thread has handled everything sent so far. */
+  void waitForSubmission() {
+    CompletableFuture.runAsync(() -> {}, loop).join();
+  }
+
+  void setCanAcceptReplies(boolean canAccept) {
+    canAcceptReplies = canAccept;
+    loop.execute(pipeline::flush);
+  }
+
+  @Override
+  public boolean canAcceptReplies() {
+    return canAcceptReplies;
+  }
+
+  @Override
+  public void onProgress() {
+    while (!pending.isEmpty() && pending.element().getKey().isDone()) {
+      Request request = pending.element().getKey();
+      boolean hasReply = request.getOutcome() == Request.Outcome.REPLIED;
+      pending.remove().getValue().complete(hasReply ? request.getReply() : NOT_LEADER);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownNow();
+  }
+
+  static byte[][] splitWords(String command) {
+    return Stream.of(command.split(" ", -1))
+        .map(word -> word.getBytes(ISO_8859_1))
+        .toArray(byte[][]::new);
+  }
+
+  static Request parseRequest(String command) {
+    return createRequest(splitWords(command));
+  }
+
+  static Request createRequest(byte[]... words) {
+    Command command = requireNonNull(CommandTable.find(words[0]));
+    int keyIndex = command.getKeyPositions().first();
+    return Request.of(
+        command, words, keyIndex == 0 ? Request.NO_SLOT : HashSlots.computeSlot(words[keyIndex]));
+  }
+
+  static Reply getReply(CompletableFuture<Reply> reply) {
+    return reply.orTimeout(60, TimeUnit.SECONDS).join();
+  }
+
+  static List<String> formatAll(List<CompletableFuture<Reply>> replies) {
+    return replies.stream().map(reply -> format(getReply(reply))).toList();
+  }
+
+  static List<Reply> getElements(Reply reply) {
+    return ((Reply.Array) reply).elements();
+  }
+
+  static String format(Reply reply) {
+    return switch (reply) {
+      case Reply.SimpleString simple -> simple.text();
+      case Reply.SimpleError error -> error.message();
+      case Reply.Int integer -> Long.toString(integer.value());
+      case Reply.Bulk bulk -> new String(bulk.toBytes(), ISO_8859_1);
+      case Reply.Null _ -> "nil";
+      case Reply.Array array -> formatElements(array.elements(), "[", "]");
+      case Reply.Map map -> formatElements(map.keysAndValues(), "{", "}");
+      default -> reply.toString();
+    };
+  }
+
+  private static String formatElements(List<Reply> elements, String prefix, String suffix) {
+    return elements.stream()
+        .map(TestConnection::format)
+        .collect(Collectors.joining(" ", prefix, suffix));
+  }
+}

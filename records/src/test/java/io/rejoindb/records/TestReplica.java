@@ -1,0 +1,187 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A record service on a real store, with a stand-in for the core that a test can hold up. */
+final class TestReplica implements ServingPort, AutoCloseable {
+  static final String STORE_DIRECTORY = "store";
+
+  /** The wall clock. It stands still unless a test sets it. */
+  final AtomicLong timeMillis = new AtomicLong(1_800_000_000_000L);
+
+  final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  final RecordService service;
+  final LocalDisk disk;
+  StateStore store;
+
+  private final List<LogEntry> log = new ArrayList<>();
+  private final ArrayDeque<PendingProposal> proposals = new ArrayDeque<>();
+  private final List<TestConnection> connections = new ArrayList<>();
+  private @Nullable ServingSession session;
+  private History history = History.createInitial(new HistoryId(new UUID(0, 0)));
+  private long sessionCount;
+  private boolean isCommitHeld;
+  private boolean isApplyHeld;
+
+  private record PendingProposal(byte[] payload, ProposalCallback callback) {}
+
+  TestReplica(Path directory) throws IOException {
+    this(directory, TokenPolicy.DEFAULT, 32 << 20);
+  }
+
+  TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes) throws IOException {
+    Files.createDirectories(directory.resolve(STORE_DIRECTORY));
+    disk = LocalDisk.lock(directory);
+    InstantSource clock = () -> Instant.ofEpochMilli(timeMillis.get());
+    service =
+        new RecordService(
+            new RecordOptions(
+                8 << 20, 1 << 20, maxQueuedBytes, Duration.ofMinutes(1), tokenPolicy, clock),
+            this,
+            failures::add);
+    store = service.getStoreFactory().open(disk, STORE_DIRECTORY);
+  }
+
+  synchronized TestReplica startServing() {
+    session = new ServingSession(++sessionCount, history, new Term(1), new LogIndex(log.size()));
+    service.startServing(session);
+    return this;
+  }
+
+  /** Ends the session, and gives its uncommitted proposals {@code outcome}. */
+  synchronized void stopServing(Consumer<ProposalCallback> outcome) {
+    session = null;
+    service.stopServing();
+    while (!proposals.isEmpty()) {
+      outcome.accept(proposals.remove().callback);
+    }
+  }
+
+  /** Copies the committed entries of {@code leader} that this replica lacks, and applies them. */
+  synchronized TestReplica catchUpWith(TestReplica leader) {
+    List<LogEntry> leaderLog = leader.getLog();
+    log.addAll(leaderLog.subList(log.size(), leaderLog.size()));
+    makeProgress();
+    return this;
+  }
+
+  /** Takes over from {@code leader}, whose uncommitted entries are lost. */
+  TestReplica takeOverFrom(TestReplica leader) {
+    leader.stopServing(ProposalCallback::onOutcomeUnknown);
+    return catchUpWith(leader).startServing();
+  }
+
+  synchronized void startNewHistory() {
+    history = history.createSuccessor(new HistoryId(UUID.randomUUID()));
+  }
+
+  synchronized List<LogEntry> getLog() {
+    return List.copyOf(log);
+  }
+
+  synchronized int getUncommittedCount() {
+    return proposals.size();
+  }
+
+  synchronized void setCommitHeld(boolean isHeld) {
+    isCommitHeld = isHeld;
+    makeProgress();
+  }
+
+  synchronized void setApplyHeld(boolean isHeld) {
+    isApplyHeld = isHeld;
+    makeProgress();
+  }
+
+  synchronized TestConnection connect() {
+    connections.add(new TestConnection(service));
+    return connections.getLast();
+  }
+
+  @Override
+  public synchronized void propose(
+      ServingSession proposalSession, byte[] payload, ProposalCallback callback) {
+    if (proposalSession.equals(session)) {
+      proposals.add(new PendingProposal(payload, callback));
+      makeProgress();
+    } else {
+      callback.onNotApplied();
+    }
+  }
+
+  @Override
+  public synchronized void confirmRead(ServingSession readSession, ReadCallback callback) {
+    if (readSession.equals(session)) {
+      callback.onConfirmed(new LogIndex(log.size()));
+    } else {
+      callback.onRejected();
+    }
+  }
+
+  private void makeProgress() {
+    while (!isCommitHeld && !proposals.isEmpty()) {
+      PendingProposal proposal = proposals.remove();
+      LogPosition position = new LogPosition(new Term(1), new LogIndex(log.size() + 1L));
+      log.add(new DataEntry(position, proposal.payload));
+      proposal.callback.onCommitted(position);
+    }
+    int appliedCount = (int) store.getAppliedState().position().index().value();
+    if (!isApplyHeld && appliedCount < log.size()) {
+      try {
+        store.apply(List.copyOf(log.subList(appliedCount, log.size())));
+      } catch (IOException failure) {
+        failures.add(failure);
+      }
+    }
+  }
+
+  /** Closes the store, and fails if the service reported a failure that no test has taken. */
+  @Override
+  public void close() throws IOException {
+    stopServing(ProposalCallback::onOutcomeUnknown);
+    store.close();
+    disk.close();
+    connections.forEach(TestConnection::close);
+    assertThat(failures).isEmpty();
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left to wait").isPositive();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+}

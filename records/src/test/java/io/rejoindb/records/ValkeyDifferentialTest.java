@@ -1,0 +1,99 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.TestConnection.format;
+import static io.rejoindb.records.TestConnection.getElements;
+import static io.rejoindb.records.TestConnection.splitWords;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sends the same random commands to the record service and to Valkey, and compares the replies. */
+class ValkeyDifferentialTest extends ServingFixture {
+  private static final int COMMAND_COUNT = 5_000;
+  private static final Set<String> UNORDERED = Set.of("HKEYS", "HVALS", "KEYS", "HRANDFIELD");
+  private static final Map<String, Long> TIME_TOLERANCES =
+      Map.of("TTL", 60L, "EXPIRETIME", 60L, "PTTL", 60_000L, "PEXPIRETIME", 60_000L);
+
+  static LongStream getSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("rejoindb.differential.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void repliesEqualThoseOfValkey(long seed) throws IOException {
+    CommandGenerator generator = new CommandGenerator(seed);
+    Map<String, String> differences = new TreeMap<>();
+    try (ValkeyServer valkey = ValkeyServer.start(directory.resolve("valkey"))) {
+      for (int index = 0; index < COMMAND_COUNT; index++) {
+        if (index % 1000 == 999) {
+          failOver();
+        }
+        leader.timeMillis.set(System.currentTimeMillis());
+        String command = generator.drawCommand();
+        String name = command.split(" ", 2)[0];
+        // Writes then run on the overlay, and reads on the store.
+        leader.setApplyHeld(index % 2 == 0 && CommandTable.find(splitWords(name)[0]).isWrite());
+        Reply expected = valkey.execute(splitWords(command));
+        Reply actual = client.execute(splitWords(command));
+        if (!areEquivalent(name, expected, actual)) {
+          differences.putIfAbsent(
+              name, "#%d %s: expected %s, got %s".formatted(index, command, expected, actual));
+          valkey.execute(splitWords("FLUSHALL"));
+          client.call("FLUSHALL");
+        }
+      }
+    }
+    assertThat(differences.values()).isEmpty();
+  }
+
+  @Test
+  void generatorCoversEveryStandardCommand() {
+    List<String> covered =
+        CommandGenerator.TEMPLATES.stream()
+            .map(template -> template.split(" ", 2)[0].toLowerCase(Locale.ROOT))
+            .toList();
+    assertThat(CommandTable.getAll())
+        .filteredOn(command -> command.isSupported() && !command.getGroup().equals("record"))
+        .map(Command::getName)
+        .filteredOn(name -> !covered.contains(name))
+        .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey");
+  }
+
+  private static boolean areEquivalent(String name, Reply expected, Reply actual) {
+    if (expected instanceof Reply.Int(long first)
+        && actual instanceof Reply.Int(long second)
+        && first > 0) {
+      return second > 0 && Math.abs(first - second) <= TIME_TOLERANCES.getOrDefault(name, 0L);
+    }
+    return normalize(name, expected).equals(normalize(name, actual));
+  }
+
+  /** Sorts what has no defined order. */
+  private static Object normalize(String name, Reply reply) {
+    if (reply instanceof Reply.Map(List<Reply> elements) && name.equals("HGETALL")) {
+      return IntStream.range(0, elements.size() / 2)
+          .mapToObj(index -> format(Reply.array(elements.subList(2 * index, 2 * index + 2))))
+          .sorted()
+          .toList();
+    }
+    if (reply instanceof Reply.Array(List<Reply> page) && name.endsWith("SCAN")) {
+      return List.of(page.get(0), normalize("KEYS", page.get(1)));
+    }
+    return reply instanceof Reply.Array && UNORDERED.contains(name)
+        ? getElements(reply).stream().map(TestConnection::format).sorted().toList()
+        : reply;
+  }
+}
