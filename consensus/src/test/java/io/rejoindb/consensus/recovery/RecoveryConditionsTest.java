@@ -1,0 +1,157 @@
+package io.rejoindb.consensus.recovery;
+
+import static io.rejoindb.consensus.Fixtures.HISTORY;
+import static io.rejoindb.consensus.Fixtures.createEmptyReport;
+import static io.rejoindb.consensus.Fixtures.createGenerationId;
+import static io.rejoindb.consensus.Fixtures.createIntactReport;
+import static io.rejoindb.consensus.Fixtures.createMembership;
+import static io.rejoindb.consensus.Fixtures.createPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecoveryConditionsTest {
+  private static final LogPosition LAST_POSITION = createPosition(3, 50);
+
+  @ParameterizedTest
+  @CsvSource({
+    // voters, learners, absent, intact volumes, empty volumes, obstacle
+    "ABCDE,'','',ABDE,'',WAITING_FOR_MEMBERS",
+    "ABC,DE,'',ABC,'',WAITING_FOR_MEMBERS",
+    "ABCDE,'','',AB,CDE,TOO_FEW_MATCHING_VOLUMES",
+    "ABCDEW,'','',ABCW,'',WAITING_FOR_MEMBERS",
+    "ABCDEW,'','',ABDE,W,WAITING_FOR_MEMBERS",
+    "ABCDE,W,'',ABDEW,'',WAITING_FOR_MEMBERS",
+    "ABCW,'',DE,ABDEW,'',WAITING_FOR_MEMBERS",
+    "ABCW,'',DE,ABC,'',TOO_FEW_USABLE_MEMBERS"
+  })
+  void refusesWithoutEnoughEvidence(
+      String voters,
+      String learners,
+      String absent,
+      String intact,
+      String empty,
+      RecoveryObstacle.Kind expected) {
+    Evidence evidence =
+        createEvidence(createMembership(voters, learners, absent), intact, empty, List.of());
+    assertThat(RecoveryConditions.findObstacle(evidence, true).kind()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // voters, learners, absent, intact volumes, empty volumes, the seats of M: Voter, Learner,
+    // Absent, Placeholder, or Unheard and unchanged
+    "ABCDE,'','',ABCDE,'',VVVVV",
+    "ABCDE,'','',ABC,DE,VVVLL",
+    "ABC,'',DE,ABC,'',VVVAA",
+    "ABC,D,E,ADE,BC,VPPLL",
+    "ABCDEW,'','',ABDEW,'',VVUVVV",
+    "ABCDEW,'','',ABCDE,'',VVVVVU",
+    "ABCW,'',DE,ABCDE,'',VVVLLP"
+  })
+  void buildsMWithoutPromotingAnybody(
+      String voters,
+      String learners,
+      String absent,
+      String intact,
+      String empty,
+      String expectedSeats) {
+    Evidence evidence =
+        createEvidence(createMembership(voters, learners, absent), intact, empty, List.of());
+    assertThat(RecoveryConditions.findObstacle(evidence, true)).isNull();
+    Membership next =
+        new RecoveryMembership(evidence).create(peer -> createGenerationId(peer.name().value(), 3));
+    assertThat(
+            next.seats().stream()
+                .map(RecoveryConditionsTest::abbreviateSeat)
+                .collect(Collectors.joining()))
+        .isEqualTo(expectedSeats);
+  }
+
+  @Test
+  void witnessStandsInOnlyAfterTheDelay() {
+    Evidence evidence = createEvidence(createMembership("ABCDEW", "", ""), "ABDEW", "", List.of());
+    assertThat(RecoveryConditions.findObstacle(evidence, false).members())
+        .containsExactly(new MemberName("C"));
+  }
+
+  @Test
+  void witnessWithALaterPositionMakesTheGroupWait() {
+    Evidence evidence =
+        createEvidence(
+            createMembership("ABCDEW", "", ""),
+            "ABDE",
+            "",
+            List.of(attachPeer("W", createIntactReport("W", createPosition(3, 51)))));
+    assertThat(RecoveryConditions.findObstacle(evidence, true).members())
+        .containsExactly(new MemberName("C"));
+  }
+
+  @Test
+  void watermarkRefusesOnlyWhenItIsAhead() {
+    Evidence evidence = createEvidence(createMembership("ABCDE", "", ""), "ABCDE", "", List.of());
+    assertThat(
+            RecoveryConditions.findWatermarkObstacle(
+                evidence, new Watermark(HISTORY.id(), 0, LAST_POSITION)))
+        .isNull();
+    assertThat(
+            RecoveryConditions.findWatermarkObstacle(
+                evidence, new Watermark(HISTORY.id(), 0, createPosition(3, 51))))
+        .isNotNull();
+    assertThat(
+            RecoveryConditions.findWatermarkObstacle(
+                evidence, new Watermark(new HistoryId(new UUID(8, 8)), 1, createPosition(1, 1))))
+        .isNotNull();
+  }
+
+  private static String abbreviateSeat(Seat seat) {
+    if (seat.isPlaceholder()) {
+      return "P";
+    }
+    return seat.isHeldBy(createGenerationId(seat.name().value(), 1))
+        ? "U"
+        : seat.role().name().substring(0, 1);
+  }
+
+  private static Evidence createEvidence(
+      Membership membership, String intact, String empty, List<PeerTable.PeerReport> extraReports) {
+    List<PeerTable.PeerReport> reports = new ArrayList<>();
+    intact
+        .chars()
+        .mapToObj(Character::toString)
+        .forEach(name -> reports.add(attachPeer(name, createIntactReport(name, LAST_POSITION))));
+    empty
+        .chars()
+        .mapToObj(Character::toString)
+        .forEach(name -> reports.add(attachPeer(name, createEmptyReport(name))));
+    reports.addAll(extraReports);
+    return new Evidence(
+        HISTORY,
+        new MembershipEntry(createPosition(2, 10), membership),
+        reports.getFirst(),
+        reports.subList(1, reports.size()));
+  }
+
+  private static PeerTable.PeerReport attachPeer(String name, Report report) {
+    return new PeerTable.PeerReport(
+        new Peer(new MemberName(name), new ProcessId(report.generation().value())), report);
+  }
+}
