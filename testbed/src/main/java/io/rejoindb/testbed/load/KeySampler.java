@@ -1,12 +1,12 @@
 package io.rejoindb.testbed.load;
 
+import static io.rejoindb.testbed.load.KeyDistribution.HOT_GROUP_WEIGHT;
+
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Draws key indexes from a {@link KeyDistribution}. */
 interface KeySampler {
-  int HOT_GROUP_WEIGHT = 20;
-
   int drawKeyIndex(RandomGenerator random);
 
   static KeySampler create(KeyDistribution distribution, double zipfExponent, KeySpace keys) {

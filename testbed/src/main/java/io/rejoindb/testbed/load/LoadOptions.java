@@ -38,7 +38,13 @@ public record LoadOptions(
      */
     ORDERS,
     /** {@code SET} and {@code GET}. Runs share the default key space, and so preloaded data. */
-    KEY_VALUE
+    KEY_VALUE;
+
+    /** Returns the name on the command line. */
+    @Override
+    public String toString() {
+      return this == ORDERS ? "orders" : "key-value";
+    }
   }
 
   public LoadOptions {
