@@ -1,0 +1,230 @@
+package io.rejoindb.testbed.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.ClusterInitializer;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This machine's processes of one cluster. Each name has a latest process, an attached volume and
+ * an assigned address; earlier processes may still run as zombies. Different threads may act on
+ * different names.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** Generous, because a test machine may have two cores for dozens of JVMs. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final ClusterConfig config;
+  private final LocalOptions options;
+  private final @Nullable PortRange portRange;
+  private final AdminClient admin;
+  private final Addresses addresses;
+  private final Volumes volumes;
+  private final Links links = new Links();
+  private final ProcessStarter starter;
+  private final Map<MemberName, ServerProcess> latestProcesses = new ConcurrentHashMap<>();
+
+  private LocalCluster(ClusterConfig config, LocalOptions options, @Nullable PortRange portRange)
+      throws IOException {
+    this.config = config;
+    this.options = options;
+    this.portRange = portRange;
+    admin = AdminClient.open(config);
+    addresses =
+        new Addresses(
+            config
+                .findAddressFile()
+                .orElseThrow(() -> new ConfigException(config.getFile() + " has no address file")));
+    Path directory = options.directory().toAbsolutePath();
+    volumes = new Volumes(directory.resolve("volumes"));
+    starter = new ProcessStarter(options.launcher(), directory.resolve("logs"), links);
+  }
+
+  /** Takes over an existing configuration, and starts nothing. */
+  public static LocalCluster open(ClusterConfig config, LocalOptions options) throws IOException {
+    return new LocalCluster(config, options, null);
+  }
+
+  /**
+   * Writes a new configuration with free loopback ports, and starts nothing.
+   *
+   * @param settings TOML values by dotted key
+   */
+  public static LocalCluster create(
+      ClusterLayout layout, LocalOptions options, Map<String, Object> settings) throws IOException {
+    int processCount = layout.getAllProcesses().size();
+    PortRange ports =
+        PortRange.reserve(
+            Addresses.computePortCount(processCount, options.proxiedGroupCount() > 0));
+    var addresses = ConfigCreator.assignLoopbackAddresses(layout, ports.getBasePort());
+    return new LocalCluster(
+        ConfigCreator.createCluster(options.directory(), layout, addresses, settings),
+        options,
+        ports);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public ClusterLayout getLayout() {
+    return config.getLayout();
+  }
+
+  public LocalOptions getOptions() {
+    return options;
+  }
+
+  public AdminClient getAdmin() {
+    return admin;
+  }
+
+  public Addresses getAddresses() {
+    return addresses;
+  }
+
+  public Volumes getVolumes() {
+    return volumes;
+  }
+
+  public Links getLinks() {
+    return links;
+  }
+
+  public boolean isLocal(MemberName name) {
+    return options.host() == null || options.host().equals(addresses.getAddress(name).host());
+  }
+
+  public List<MemberName> getLocalNames() {
+    return getLayout().getAllProcesses().stream().filter(this::isLocal).toList();
+  }
+
+  /** Returns the latest process of {@code name}, which may have exited. */
+  public ServerProcess getProcess(MemberName name) {
+    return requireNonNull(latestProcesses.get(name), () -> name + " was never started here");
+  }
+
+  /** Returns every process ever started, including zombies and those that have exited. */
+  public List<ServerProcess> getAllProcesses() {
+    return starter.getProcesses();
+  }
+
+  /**
+   * Starts {@code name} on its attached volume and assigned address. It ends no earlier process.
+   */
+  public ServerProcess start(MemberName name) throws IOException, InterruptedException {
+    Address address = addresses.getAddress(name);
+    boolean isProxied =
+        getLayout().getGroupsOf(name).getFirst().value() < options.proxiedGroupCount();
+    ServerProcess previous = latestProcesses.get(name);
+    if (previous != null && previous.isAlive()) {
+      previous.markReplaced();
+    }
+    ServerProcess process =
+        starter.startProcess(
+            config,
+            name,
+            volumes.getVolume(name),
+            address,
+            isProxied ? addresses.getAddressBehindProxy(address) : address);
+    latestProcesses.put(name, process);
+    return process;
+  }
+
+  public void start(Collection<MemberName> names) throws IOException, InterruptedException {
+    for (MemberName name : names) {
+      start(name);
+    }
+  }
+
+  public void startAll() throws IOException, InterruptedException {
+    start(getLocalNames());
+  }
+
+  /** Runs the one-time {@code init}, and waits until every member is a voter. */
+  public void initialize() {
+    ClusterInitializer.initialize(admin, new Poller(TIMEOUT, _ -> {}));
+    waitUntilHealthy();
+  }
+
+  /** Sends SIGKILL to the latest processes of all {@code names} before waiting for any. */
+  public void kill(Collection<MemberName> names) {
+    names.forEach(name -> getProcess(name).requestKill());
+    names.forEach(name -> getProcess(name).kill());
+  }
+
+  /** Kills every process, zombies included. */
+  public void killAll() {
+    getAllProcesses().forEach(ServerProcess::requestKill);
+    getAllProcesses().forEach(ServerProcess::kill);
+  }
+
+  /** Sends SIGTERM to every process, and waits for them. */
+  public void stopAll() throws IOException, InterruptedException {
+    getAllProcesses().forEach(ServerProcess::requestStop);
+    for (ServerProcess process : getAllProcesses()) {
+      process.stop();
+    }
+  }
+
+  /** Waits until every group serves and all its members, witnesses included, are voters. */
+  public void waitUntilHealthy() {
+    admin.waitUntilHealthy(TIMEOUT);
+  }
+
+  /** Waits until the status of {@code group} satisfies {@code condition}, and returns it. */
+  public GroupStatus waitUntil(GroupId group, Predicate<GroupStatus> condition) {
+    return admin
+        .waitUntil(List.of(group), condition, new Poller(TIMEOUT, _ -> {}))
+        .groups()
+        .getFirst();
+  }
+
+  /** Waits until {@code group} serves, and returns its leader. */
+  public MemberName waitForLeader(GroupId group) {
+    return requireNonNull(waitUntil(group, GroupStatus::available).leader());
+  }
+
+  /** Returns a volume that a process called {@code name} has used in another cluster. */
+  public Path createForeignVolume(MemberName name) throws IOException, InterruptedException {
+    Address address = addresses.getSpareAddress(name);
+    Path directory = Files.createTempDirectory(options.directory(), "other-cluster.");
+    ClusterConfig otherConfig =
+        ConfigCreator.createCluster(directory, getLayout(), Map.of(name, address), Map.of());
+    Path volume = volumes.createEmptyVolume(name);
+    ServerProcess process = starter.startProcess(otherConfig, name, volume, address, address);
+    process.waitForEvent("GENERATION_OPENED", TIMEOUT);
+    process.kill();
+    Directories.deleteTree(directory);
+    return volume;
+  }
+
+  /** Kills every process, and restores the address file. Volumes and logs remain. */
+  @Override
+  public void close() throws IOException {
+    starter.close();
+    addresses.restoreFile();
+    if (portRange != null) {
+      portRange.close();
+    }
+  }
+}

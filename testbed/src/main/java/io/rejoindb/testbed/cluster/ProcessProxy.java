@@ -1,0 +1,120 @@
+package io.rejoindb.testbed.cluster;
+
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Forwards the three ports of one process, and holds back peer traffic on cut {@link Links}. */
+final class ProcessProxy implements AutoCloseable {
+  private static final int BUFFER_BYTES = 32 << 10;
+  private static final int BACKLOG = 1024;
+  private static final int MAX_HELLO_BYTES = 2048;
+  private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final Address address;
+  private final Address backendAddress;
+  private final Links links;
+  private final List<ServerSocket> listeners = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  ProcessProxy(Address address, Address backendAddress, Links links) throws IOException {
+    this.address = address;
+    this.backendAddress = backendAddress;
+    this.links = links;
+    for (int portOffset = 0; portOffset < Ports.PORTS_PER_PROCESS; portOffset++) {
+      ServerSocket listener = new ServerSocket();
+      listeners.add(listener);
+      listener.bind(new InetSocketAddress(address.host(), address.port() + portOffset), BACKLOG);
+    }
+    for (ServerSocket listener : listeners) {
+      Thread.startVirtualThread(() -> acceptConnections(listener));
+    }
+  }
+
+  /** Stops listening. Open connections end when the process closes its side. */
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    for (ServerSocket listener : listeners) {
+      listener.close();
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener) {
+    try {
+      while (true) {
+        Socket caller = listener.accept();
+        Thread.startVirtualThread(() -> forwardConnection(caller));
+      }
+    } catch (IOException _) {
+      // The listener was closed.
+    }
+  }
+
+  private void forwardConnection(Socket caller) {
+    int backendPort = backendAddress.port() + caller.getLocalPort() - address.port();
+    try (caller;
+        Socket backend = new Socket(backendAddress.host(), backendPort)) {
+      caller.setTcpNoDelay(true);
+      backend.setTcpNoDelay(true);
+      boolean isPeer = caller.getLocalPort() == Ports.getPeerPort(address);
+      Address dialer = isPeer ? forwardHello(caller, backend) : null;
+      Thread.startVirtualThread(
+          () -> copyStream(backend, caller, () -> dialer != null && links.isCut(address, dialer)));
+      copyStream(caller, backend, () -> dialer != null && links.isCut(dialer, address));
+    } catch (IOException | InterruptedException _) {
+      // Closing the caller's socket passes the failure on.
+    }
+  }
+
+  /** Forwards the first frame of the peer protocol, and returns the sender's address in it. */
+  private Address forwardHello(Socket caller, Socket backend)
+      throws IOException, InterruptedException {
+    DataInputStream input = new DataInputStream(caller.getInputStream());
+    byte[] frame = input.readNBytes(Math.clamp(input.readInt(), 0, MAX_HELLO_BYTES));
+    DataInputStream hello = new DataInputStream(new ByteArrayInputStream(frame));
+    hello.skipNBytes(Integer.BYTES + Short.BYTES + Byte.BYTES); // Magic, version and purpose.
+    hello.skipNBytes(hello.readUnsignedShort()); // Sender name.
+    hello.skipNBytes(hello.readUnsignedShort()); // Recipient name.
+    hello.skipNBytes(4 * Long.BYTES); // Cluster id and instance id.
+    Address dialer = new Address(hello.readUTF(), hello.readUnsignedShort());
+    waitWhileCut(() -> links.isCut(dialer, address));
+    DataOutputStream output = new DataOutputStream(backend.getOutputStream());
+    output.writeInt(frame.length);
+    output.write(frame);
+    return dialer;
+  }
+
+  private void copyStream(Socket source, Socket destination, BooleanSupplier isCut) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (source;
+        destination) {
+      while (true) {
+        int byteCount = source.getInputStream().read(buffer);
+        waitWhileCut(isCut);
+        if (byteCount < 0) {
+          return;
+        }
+        destination.getOutputStream().write(buffer, 0, byteCount);
+      }
+    } catch (IOException | InterruptedException _) {
+      // Closing both sockets passes the failure on.
+    }
+  }
+
+  private void waitWhileCut(BooleanSupplier isCut) throws InterruptedException {
+    while (isCut.getAsBoolean() && !isClosed) {
+      Thread.sleep(CUT_POLL_INTERVAL);
+    }
+  }
+}
