@@ -1,11 +1,43 @@
 package io.rejoindb.server;
 
-/** Runs a replica or witness process. */
+import io.rejoindb.server.lifecycle.ServerProcess;
+import java.security.Security;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/** Runs a replica or witness as the only job of this JVM. */
 public final class ServerMain {
+  /** Bounds a shutdown that blocks, for example on a hanging disk. */
+  private static final long STOP_TIMEOUT_SECONDS = 10;
+
   private ServerMain() {}
 
-  /** Runs until the process must exit, and returns the value of its {@link ExitCode}. */
+  /**
+   * Runs until the process must exit, and returns the value of its {@link ExitCode}. SIGTERM and
+   * SIGINT request an orderly stop.
+   */
   public static int run(ServerOptions options) {
-    return ExitCode.INTERNAL_ERROR.getValue();
+    // A name may point to another address at any time.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    ServerProcess process = new ServerProcess(options, System.err::println);
+    CompletableFuture<ExitCode> exitCode = new CompletableFuture<>();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> process.reportFailure(failure));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process, exitCode), "stop"));
+    try {
+      exitCode.complete(process.run());
+    } catch (InterruptedException | RuntimeException | Error failure) {
+      LoggerFactory.getLogger(ServerMain.class).error("The main thread failed", failure);
+      exitCode.complete(ExitCode.INTERNAL_ERROR);
+    }
+    return exitCode.join().getValue();
+  }
+
+  /** Halts the JVM, because after a signal it would exit with 128 plus the signal's number. */
+  private static void stopProcess(ServerProcess process, CompletableFuture<ExitCode> exitCode) {
+    process.requestStop("received a termination signal");
+    exitCode.completeOnTimeout(ExitCode.VOLUME_FAILED, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    Runtime.getRuntime().halt(exitCode.join().getValue());
   }
 }

@@ -48,6 +48,14 @@ public final class EventLog {
     addEvent(kind.name(), group, self, detail);
   }
 
+  public synchronized void logEvent(LoggedEvent event) {
+    if (recentEvents.size() == MAX_RECENT_EVENT_COUNT) {
+      recentEvents.removeFirst();
+    }
+    recentEvents.addLast(event);
+    writer.execute(() -> output.accept(event.formatLine()));
+  }
+
   /** Returns the last events, oldest first. */
   public synchronized List<LoggedEvent> getRecentEvents() {
     return List.copyOf(recentEvents);
@@ -59,14 +67,8 @@ public final class EventLog {
     writer.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private synchronized void addEvent(
-      String kind, @Nullable GroupId group, MemberName member, String detail) {
+  private void addEvent(String kind, @Nullable GroupId group, MemberName member, String detail) {
     Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
-    LoggedEvent event = new LoggedEvent(time, kind, group, member, detail);
-    if (recentEvents.size() == MAX_RECENT_EVENT_COUNT) {
-      recentEvents.removeFirst();
-    }
-    recentEvents.addLast(event);
-    writer.execute(() -> output.accept(event.formatLine()));
+    logEvent(new LoggedEvent(time, kind, group, member, detail));
   }
 }

@@ -11,6 +11,7 @@ public enum LifecycleEvent {
   VOLUME_REFUSED,
   /** The log of a refused volume is offered to the group that owns it. */
   LOG_OFFERED,
+  LOG_NOT_OFFERED,
   /** The volume's data is corrupt. It is set aside and rebuilt from peers. */
   VOLUME_CORRUPT,
   VOLUME_FAILED,
@@ -18,7 +19,9 @@ public enum LifecycleEvent {
   SUPERSEDED,
   /** A connection attempt failed for a cause that an operator may need to fix. */
   PEER_REJECTED,
-  ADDRESS_FILE_INVALID,
+  CERTIFICATES_RELOADED,
+  /** The address file or a TLS file has become invalid. Its last contents stay in use. */
+  RELOAD_FAILED,
   STOPPING,
   EXITED
 }

@@ -6,7 +6,7 @@ package io.rejoindb.server.node;
  * @param reason what an operator needs to know about the phase; empty if there is nothing to add
  */
 public record NodeState(Phase phase, String reason) {
-  /** A core exists only in {@code RUNNING}, {@code REFUSED} and {@code STOPPING}. */
+  /** No core exists while the process starts or waits. */
   public enum Phase {
     /** It opens, or reopens, its volume. */
     STARTING,
@@ -14,7 +14,7 @@ public record NodeState(Phase phase, String reason) {
     WAITING_FOR_LOCK,
     /** Another process listens on the client port or the peer port. */
     WAITING_FOR_PORT,
-    /** The volume's file system has no free space for a new generation. */
+    /** The volume's file system has no free space. A running core waits for it. */
     DISK_FULL,
     RUNNING,
     /** The volume belongs to another member or cluster, and is left unmodified. */

@@ -41,8 +41,11 @@ public final class Credentials {
     return new UUID(random.nextLong(), random.nextLong());
   }
 
-  /** Signs both hellos and the sender's side, so that a proof is valid in one direction only. */
-  byte[] computeProof(boolean senderInitiated, byte[] senderHello, byte[] receiverHello) {
+  /** Returns a proof that is valid for one direction of one connection. */
+  byte[] computeProof(
+      boolean senderInitiated, byte[] senderHello, byte[] receiverHello, byte[] channelBinding) {
+    mac.update((byte) channelBinding.length);
+    mac.update(channelBinding);
     mac.update((byte) (senderInitiated ? 1 : 0));
     mac.update((byte) (senderHello.length >> 8));
     mac.update((byte) senderHello.length);

@@ -34,14 +34,16 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   private record Greeting(Hello hello, byte[] frame) {}
 
   private final Credentials credentials;
+  private final TransportSecurity security;
   private final @Nullable Request request;
   private final CompletableFuture<Result> completion = new CompletableFuture<>();
   private @Nullable Greeting sent;
   private @Nullable Greeting received;
 
   /** Creates the initiator's side, or the acceptor's if {@code request} is null. */
-  Handshake(Credentials credentials, @Nullable Request request) {
+  Handshake(Credentials credentials, TransportSecurity security, @Nullable Request request) {
     this.credentials = credentials;
+    this.security = security;
     this.request = request;
   }
 
@@ -69,7 +71,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     if (completion.isDone()) {
       return;
     }
@@ -90,7 +92,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void handleHello(ChannelHandlerContext context, ByteBuf frame) throws HandshakeException {
+  private void handleHello(ChannelHandlerContext context, ByteBuf frame) throws IOException {
     byte[] bytes = ByteBufUtil.getBytes(frame);
     Hello hello = Hello.decode(frame);
     checkHello(hello);
@@ -98,7 +100,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (sent == null) {
       sendHello(context, hello.purpose(), hello.sender().name());
     } else {
-      send(context, credentials.computeProof(true, sent.frame(), bytes));
+      send(context, computeProof(context, true, sent, received));
     }
   }
 
@@ -121,14 +123,14 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void handleProof(
       ChannelHandlerContext context, ByteBuf proof, Greeting local, Greeting remote)
-      throws HandshakeException {
+      throws IOException {
     boolean initiator = request != null;
-    byte[] expectedProof = credentials.computeProof(!initiator, remote.frame(), local.frame());
+    byte[] expectedProof = computeProof(context, !initiator, remote, local);
     if (!MessageDigest.isEqual(expectedProof, ByteBufUtil.getBytes(proof))) {
       throw new HandshakeException(Rejection.INVALID_PROOF);
     }
     if (!initiator) {
-      send(context, credentials.computeProof(false, local.frame(), remote.frame()));
+      send(context, computeProof(context, false, local, remote));
     }
     UUID connectionId = (initiator ? local : remote).hello().nonce();
     Result result = new Result(remote.hello().purpose(), remote.hello().sender(), connectionId);
@@ -139,6 +141,14 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         .setMaxFrameLength(result.purpose().getMaxFrameLength());
     context.pipeline().remove(this);
     completion.complete(result);
+  }
+
+  private byte[] computeProof(
+      ChannelHandlerContext context, boolean senderInitiated, Greeting sender, Greeting receiver)
+      throws IOException {
+    byte[] channelBinding = security.getChannelBinding(context.channel());
+    return credentials.computeProof(
+        senderInitiated, sender.frame(), receiver.frame(), channelBinding);
   }
 
   private void sendHello(ChannelHandlerContext context, Purpose purpose, MemberName recipient) {

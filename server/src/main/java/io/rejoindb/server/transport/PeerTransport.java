@@ -36,14 +36,20 @@ public final class PeerTransport implements PeerConnector {
 
   private final EventLoop eventLoop;
   private final Credentials credentials;
+  private final TransportSecurity security;
   private final Duration handshakeTimeout;
   private final HostResolver resolver = new HostResolver();
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
 
-  public PeerTransport(EventLoop eventLoop, Credentials credentials, Duration handshakeTimeout) {
+  public PeerTransport(
+      EventLoop eventLoop,
+      Credentials credentials,
+      TransportSecurity security,
+      Duration handshakeTimeout) {
     this.eventLoop = eventLoop;
     this.credentials = credentials;
+    this.security = security;
     this.handshakeTimeout = handshakeTimeout;
   }
 
@@ -107,7 +113,7 @@ public final class PeerTransport implements PeerConnector {
       List<InetAddress> hosts,
       int port,
       CompletableFuture<Channel> result) {
-    Handshake handshake = new Handshake(credentials, request);
+    Handshake handshake = new Handshake(credentials, security, request);
     var connection =
         Channels.createClientBootstrap(eventLoop)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -115,6 +121,7 @@ public final class PeerTransport implements PeerConnector {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    security.secureOutbound(channel);
                     startHandshake(channel, handshake);
                   }
                 })
@@ -145,7 +152,8 @@ public final class PeerTransport implements PeerConnector {
       unauthenticatedChannels.removeFirst().close();
     }
     unauthenticatedChannels.add(channel);
-    Handshake handshake = new Handshake(credentials, null);
+    Handshake handshake = new Handshake(credentials, security, null);
+    security.secureInbound(channel);
     startHandshake(channel, handshake);
     handshake.getCompletion().whenComplete((result, _) -> dispatchChannel(channel, result));
   }

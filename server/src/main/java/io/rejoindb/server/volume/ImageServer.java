@@ -2,7 +2,6 @@ package io.rejoindb.server.volume;
 
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.ImageProvider;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ChunkRequest;
@@ -41,7 +40,7 @@ public final class ImageServer implements AutoCloseable {
   }
 
   /** Creates a server for a volume that this process may only read. */
-  public static ImageServer createForDonor(DonorVolume volume) {
+  public static ImageServer createForDonor(ImageProvider volume) {
     return new ImageServer(
         volume,
         new StorageMetrics(),

@@ -1,0 +1,138 @@
+package io.rejoindb.server.core;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.server.network.PeerListener;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one {@link Replica} in passes. The first event starts a pass and queues its end behind the
+ * event loop's current work, so all messages and tasks of one loop iteration share one flush.
+ * Confined to the event loop.
+ */
+final class CoreDriver implements PeerListener {
+  private final EventLoop eventLoop;
+  private final Runnable afterFlush;
+  private final Consumer<Throwable> onFailure;
+  private final Runnable endPassTask = this::endPass;
+  private @Nullable Replica replica;
+  private boolean inPass;
+  private @Nullable Future<?> timer;
+  private long timerDeadlineNanos;
+
+  /**
+   * Creates a driver without a core.
+   *
+   * @param onFailure receives what an event threw. The core's state is then unknown, and it has
+   *     been stopped.
+   */
+  CoreDriver(EventLoop eventLoop, Runnable afterFlush, Consumer<Throwable> onFailure) {
+    this.eventLoop = eventLoop;
+    this.afterFlush = afterFlush;
+    this.onFailure = onFailure;
+  }
+
+  void start(Replica newReplica) {
+    replica = newReplica;
+    runEvent(_ -> {});
+  }
+
+  /** Drops the core. Later events are ignored. */
+  void stop() {
+    replica = null;
+    cancelTimer();
+  }
+
+  /** Runs {@code event} within a pass, and returns false if there is no core or the event threw. */
+  boolean runEvent(Consumer<Replica> event) {
+    Replica current = replica;
+    if (current == null) {
+      return false;
+    }
+    try {
+      if (!inPass) {
+        inPass = true;
+        eventLoop.execute(endPassTask);
+        current.setTime(System.nanoTime());
+      }
+      event.accept(current);
+      return true;
+    } catch (RuntimeException | Error failure) {
+      handleFailure(failure);
+      return false;
+    }
+  }
+
+  @Nullable ReplicaStatus findStatus() {
+    return replica == null ? null : replica.getStatus();
+  }
+
+  @Override
+  public void onPeerConnected(Peer peer) {
+    runEvent(core -> core.onPeerConnected(peer));
+  }
+
+  @Override
+  public void onPeerDisconnected(Peer peer) {
+    runEvent(core -> core.onPeerDisconnected(peer));
+  }
+
+  @Override
+  public void onConnectionRefused(Address address) {
+    runEvent(core -> core.onConnectionRefused(address));
+  }
+
+  @Override
+  public void onMessage(Peer sender, Envelope envelope) {
+    runEvent(core -> core.onMessage(sender, envelope));
+  }
+
+  private void endPass() {
+    inPass = false;
+    if (replica == null) {
+      return;
+    }
+    try {
+      armTimer(replica.flush());
+      afterFlush.run();
+    } catch (RuntimeException | Error failure) {
+      handleFailure(failure);
+    }
+  }
+
+  /** Keeps a timer that is due earlier: an empty pass costs less than re-arming on every event. */
+  private void armTimer(long deadlineNanos) {
+    if (timer != null && timerDeadlineNanos <= deadlineNanos) {
+      return;
+    }
+    cancelTimer();
+    timerDeadlineNanos = deadlineNanos;
+    long nowNanos = System.nanoTime();
+    long delayNanos = deadlineNanos <= nowNanos ? 0 : deadlineNanos - nowNanos;
+    timer = eventLoop.schedule(this::onTimerExpired, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void onTimerExpired() {
+    timer = null;
+    runEvent(_ -> {});
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void handleFailure(Throwable failure) {
+    stop();
+    onFailure.accept(failure);
+  }
+}

@@ -1,0 +1,180 @@
+package io.rejoindb.server.core;
+
+import io.netty.channel.EventLoop;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.server.network.ConsensusNetwork;
+import io.rejoindb.server.node.CoreUnavailableException;
+import io.rejoindb.server.node.EventLog;
+import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.transport.ProcessInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Creates the cores of a process, and gives other threads access to them. Thread-safe. */
+public final class CoreHost {
+  private final ProcessInfo self;
+  private final EventLoop eventLoop;
+  private final ConsensusNetwork network;
+  private final Timing timing;
+  private final RandomGenerator random;
+  private final EventLog eventLog;
+  private final Consumer<Throwable> onFailure;
+  private final Set<Core> runningCores = new HashSet<>();
+
+  /** The running cores under this process's own name, that is, all but a donor. */
+  private final Map<GroupId, Core> memberCores = new HashMap<>();
+
+  private final Map<GroupId, GroupView> views = new ConcurrentHashMap<>();
+  private final List<Consumer<GroupView>> viewListeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * Creates a host without cores.
+   *
+   * @param random thread-safe and unpredictable
+   * @param onFailure receives an exception from a core, after which the process must exit
+   */
+  public CoreHost(
+      ProcessInfo self,
+      EventLoop eventLoop,
+      ConsensusNetwork network,
+      Timing timing,
+      RandomGenerator random,
+      EventLog eventLog,
+      Consumer<Throwable> onFailure) {
+    this.self = self;
+    this.eventLoop = eventLoop;
+    this.network = network;
+    this.timing = timing;
+    this.random = random;
+    this.eventLog = eventLog;
+    this.onFailure = onFailure;
+  }
+
+  /** Returns a core, not yet started, for this member's own volume. */
+  public Core createCore(GroupId group, MemberKind kind, CoreObserver observer) {
+    return createCore(group, self.name(), kind, VolumeUse.OWN, observer);
+  }
+
+  /** Starts a core that reports a refused volume, so that a recovery need not wait for it. */
+  public void startRefusedCore(GroupId group, MemberKind kind, CoreObserver observer) {
+    createCore(group, self.name(), kind, VolumeUse.REFUSED, observer)
+        .start(DurableState.EMPTY, LogSummary.EMPTY, new ReadOnlyStorage());
+  }
+
+  /** Starts a core that offers the log of {@code owner}'s volume to its group. */
+  public Core startDonorCore(GroupId group, MemberName owner, DurableState state, LogSummary log) {
+    Core core = createCore(group, owner, MemberKind.DATA, VolumeUse.DONOR, (_, _) -> {});
+    core.start(state, log, new ReadOnlyStorage());
+    return core;
+  }
+
+  /** Stops every core that was started before this call, and waits for it. */
+  public void stopCores() {
+    supplyOnEventLoop(() -> List.copyOf(runningCores)).join().forEach(Core::stop);
+    supplyOnEventLoop(runningCores::isEmpty).join();
+  }
+
+  /** Runs {@code action} as an event of the core of {@code group}. */
+  public <T> CompletableFuture<T> callCore(GroupId group, Function<Replica, T> action) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    eventLoop.execute(() -> {
+      Core core = memberCores.get(group);
+      if (core == null
+          || !core.getDriver().runEvent(replica -> result.complete(action.apply(replica)))) {
+        result.completeExceptionally(
+            new CoreUnavailableException(self.name() + " runs no core for group " + group));
+      }
+    });
+    return result;
+  }
+
+  public GroupView getView(GroupId group) {
+    return views.computeIfAbsent(group, GroupView::createEmpty);
+  }
+
+  public void addViewListener(Consumer<GroupView> listener) {
+    viewListeners.add(listener);
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  ConsensusNetwork getNetwork() {
+    return network;
+  }
+
+  Timing getTiming() {
+    return timing;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  EventLog getEventLog() {
+    return eventLog;
+  }
+
+  /** Runs {@code task} on the event loop, which would otherwise only log what it throws. */
+  void runTask(Runnable task) {
+    CompletableFuture.runAsync(task, eventLoop)
+        .exceptionally(failure -> {
+          reportFailure(failure);
+          return null;
+        });
+  }
+
+  void reportFailure(Throwable failure) {
+    onFailure.accept(failure);
+  }
+
+  void registerCore(Core core) {
+    runningCores.add(core);
+    if (core.getIdentity().volumeUse() != VolumeUse.DONOR) {
+      memberCores.put(core.getIdentity().group(), core);
+    }
+  }
+
+  void unregisterCore(Core core) {
+    runningCores.remove(core);
+    memberCores.remove(core.getIdentity().group(), core);
+  }
+
+  void publishView(Core core, GroupView view) {
+    if (core.getIdentity().volumeUse() != VolumeUse.DONOR) {
+      views.put(view.group(), view);
+      viewListeners.forEach(listener -> listener.accept(view));
+    }
+  }
+
+  private Core createCore(
+      GroupId group, MemberName name, MemberKind kind, VolumeUse use, CoreObserver observer) {
+    Peer peer = new Peer(name, ProcessId.draw(random));
+    return new Core(this, new ReplicaIdentity(group, peer, kind, use, self.address()), observer);
+  }
+
+  private <T> CompletableFuture<T> supplyOnEventLoop(Supplier<T> supplier) {
+    return CompletableFuture.supplyAsync(supplier, eventLoop);
+  }
+}

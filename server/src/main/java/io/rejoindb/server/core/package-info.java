@@ -1,0 +1,2 @@
+/** Runs consensus cores on the core event loop. */
+package io.rejoindb.server.core;

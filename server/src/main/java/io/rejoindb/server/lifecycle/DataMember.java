@@ -1,0 +1,220 @@
+package io.rejoindb.server.lifecycle;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.records.RecordOptions;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.ServingPort;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.core.Core;
+import io.rejoindb.server.core.CoreObserver;
+import io.rejoindb.server.gossip.Gossip;
+import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.volume.ThreadedReplicaStorage;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.identity.VolumeOwner;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data replica: wires its core to the volume, the record service, client connections and gossip.
+ */
+final class DataMember implements Member {
+  private static final Duration GOSSIP_CLOSE_TIMEOUT = Duration.ofMillis(500);
+
+  private final Node node;
+  private final GroupId group;
+  private final RecordService records;
+  private final Topology topology;
+  private final Gossip gossip;
+
+  /** The latest core on this member's own volume. It may have stopped. */
+  private volatile @Nullable Core core;
+
+  private boolean drained;
+
+  DataMember(Node node) {
+    this.node = node;
+    this.group = node.getGroups().getFirst();
+    ServingPort port = new CorePort();
+    records =
+        new RecordService(
+            createRecordOptions(node.getConfig()),
+            port,
+            failure -> StorageEvents.reportFailure(node, failure));
+    topology =
+        new Topology(
+            node.getConfig().getLayout(),
+            node.getName(),
+            node.getAddress(),
+            node.getAddressBook()::findAddress);
+    gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
+  }
+
+  private static RecordOptions createRecordOptions(ClusterConfig config) {
+    TokenPolicy tokenPolicy =
+        new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
+    return RecordOptions.createDefault(
+        RecordOptions.createDefault().blockCacheBytes(), tokenPolicy);
+  }
+
+  @Override
+  public void onPortsBound() {
+    gossip.start();
+  }
+
+  @Override
+  public OpenVolume openVolume(LocalDisk disk) throws IOException {
+    VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
+    Volume volume =
+        Volume.open(
+            disk, owner, records.getStoreFactory(), StorageOptions.DEFAULT, node.getRandom());
+    if (volume.getCorruptionFoundAtOpen() != null) {
+      node.logEvent(LifecycleEvent.VOLUME_CORRUPT, volume.getCorruptionFoundAtOpen());
+    }
+    DurableState state = volume.getState();
+    LogSummary log = volume.getLogSummary();
+    node.logEvent(LifecycleEvent.GENERATION_OPENED, describeVolume(state, log));
+    Core newCore = node.getCoreHost().createCore(group, MemberKind.DATA, new Observer());
+    ThreadedReplicaStorage storage =
+        new ThreadedReplicaStorage(
+            volume,
+            newCore,
+            source -> node.connectToHost(Purpose.IMAGE, source),
+            new StorageEvents(
+                node, base -> newCore.submitEvent(replica -> replica.onLogCompacted(base))));
+    node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
+    core = newCore;
+    newCore.start(state, log, storage, gossip);
+    gossip.attachVolume(disk, node.getBlockingExecutor());
+    return new OpenStorage(storage);
+  }
+
+  @Override
+  public void offerLog(RefusedVolume volume, VolumeOwner owner) {
+    volume.offerLog(owner, records.getStoreFactory());
+  }
+
+  @Override
+  public void onAddressesChanged() {
+    topology.refreshAddresses();
+  }
+
+  @Override
+  public void drainClients(Duration timeout) {
+    if (!drained) {
+      drained = true;
+      awaitQuietly(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
+    }
+  }
+
+  /** Waits for a step of the shutdown, which goes on even if that step fails. */
+  private static void awaitQuietly(CompletableFuture<?> step, Duration timeout) {
+    step.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).handle((_, _) -> true).join();
+  }
+
+  private static String describeVolume(DurableState state, LogSummary log) {
+    String generation = "generation " + state.generations().getLast();
+    return state.history() == null
+        ? generation + " on an empty volume"
+        : generation
+            + " on a volume with history "
+            + state.history().id()
+            + ", term "
+            + state.term()
+            + ", log up to "
+            + log.lastPosition()
+            + ", applied index "
+            + log.appliedIndex();
+  }
+
+  private @Nullable ReplicaStatus findStatus() {
+    Core current = core;
+    return current == null ? null : current.findStatus();
+  }
+
+  private static final class OpenStorage implements OpenVolume {
+    private final ThreadedReplicaStorage storage;
+    private boolean closed;
+
+    OpenStorage(ThreadedReplicaStorage storage) {
+      this.storage = storage;
+    }
+
+    @Override
+    public void setDataAside() throws IOException {
+      closed = true;
+      storage.setDataAsideAndClose();
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (!closed) {
+        storage.close();
+      }
+    }
+  }
+
+  /** Passes requests to the latest core, which rejects the sessions of earlier ones. */
+  private final class CorePort implements ServingPort {
+    @Override
+    public void propose(ServingSession session, byte[] payload, ProposalCallback callback) {
+      requireNonNull(core).propose(session, payload, callback);
+    }
+
+    @Override
+    public void confirmRead(ServingSession session, ReadCallback callback) {
+      requireNonNull(core).confirmRead(session, callback);
+    }
+  }
+
+  private final class Observer implements CoreObserver {
+    @Override
+    public void onViewChanged(GroupView previous, GroupView current) {
+      ServingSession session = current.session();
+      if (!Objects.equals(previous.session(), session)) {
+        if (session == null) {
+          records.stopServing();
+        } else {
+          records.startServing(session);
+        }
+      }
+      if (!Objects.equals(previous.leader(), current.leader())) {
+        gossip.onLeaderChanged(current.leader());
+      }
+    }
+
+    @Override
+    public void onStopped(StopReason reason, String detail) {
+      node.getSignals()
+          .raise(
+              switch (reason) {
+                case SUPERSEDED -> new Signal.Exit(ExitCode.SUPERSEDED, detail);
+                case HISTORY_REPLACED ->
+                    new Signal.Rebuild(LifecycleEvent.HISTORY_REPLACED, detail);
+                case VOLUME_REFUSED -> new Signal.Refuse(detail);
+              });
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.rejoindb.server.lifecycle;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.rejoindb.config.Ports;
+import io.rejoindb.server.http.HttpChannelInitializer;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.node.NodeState;
+import io.rejoindb.server.transport.Channels;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The three ports of a process. The holder of the volume's lock binds the client and peer ports in
+ * a fixed order, so that competing processes cannot each hold something that the other waits for.
+ * The HTTP port is not waited for.
+ */
+final class Listeners {
+  /** By then, about a second, a holder that started at the same time has bound its own ports. */
+  private static final int LOCK_ATTEMPTS_BEFORE_HTTP = 20;
+
+  private final Node node;
+  private final Member member;
+  private final List<PortListener> requiredListeners;
+  private final PortListener httpListener;
+  private int lockAttemptCount;
+  private boolean listening;
+
+  Listeners(Node node, Member member) {
+    this.node = node;
+    this.member = member;
+    ListenAddresses addresses = node.getListenAddresses();
+    requiredListeners = new ArrayList<>(member.getRequiredListeners());
+    requiredListeners.add(
+        new PortListener(
+            addresses.getSocketAddress(Ports.getPeerPort(addresses.listenAddress())),
+            address -> node.getConnector().createListener().bind(address)));
+    ChannelHandler httpHandler = new HttpChannelInitializer(node, node.getEventLog()::logEvent);
+    httpListener =
+        new PortListener(
+            addresses.getSocketAddress(Ports.getHttpPort(addresses.listenAddress())),
+            address ->
+                Channels.createServerBootstrap()
+                    .group(node.getEventLoop())
+                    .childHandler(
+                        new ChannelInitializer<>() {
+                          @Override
+                          protected void initChannel(Channel channel) {
+                            node.getSecurity().secureInbound(channel);
+                            channel.pipeline().addLast(httpHandler);
+                          }
+                        })
+                    .bind(address));
+  }
+
+  /** Returns false, and reports it in the node's state, if one of the ports is in use. */
+  boolean bindRequiredPorts() {
+    for (PortListener listener : requiredListeners) {
+      if (!listener.tryBind()) {
+        node.setState(
+            NodeState.Phase.WAITING_FOR_PORT,
+            LifecycleEvent.WAITING_FOR_PORT,
+            "another process listens on " + listener);
+        return false;
+      }
+    }
+    if (!listening) {
+      listening = true;
+      node.logEvent(LifecycleEvent.LISTENING, "on " + node.getListenAddresses().listenAddress());
+      member.onPortsBound();
+    }
+    return true;
+  }
+
+  void bindHttpPort() {
+    httpListener.tryBind();
+  }
+
+  /** Tries the HTTP port once, so that a status request can learn who holds the lock. */
+  void onWaitingForLock() {
+    if (++lockAttemptCount == LOCK_ATTEMPTS_BEFORE_HTTP) {
+      bindHttpPort();
+    }
+  }
+
+  void close() {
+    requiredListeners.forEach(PortListener::close);
+    httpListener.close();
+  }
+}

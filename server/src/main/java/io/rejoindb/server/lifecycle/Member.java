@@ -1,0 +1,42 @@
+package io.rejoindb.server.lifecycle;
+
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.identity.VolumeOwner;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What differs between a data replica and a witness. The defaults suit a member without data and
+ * clients. Called on the main thread.
+ */
+interface Member {
+  /** A volume of this member, with the storage threads that serve its cores. */
+  interface OpenVolume extends Closeable {
+    /** Stops the storage and durably gives up the volume's data. Only {@link #close} follows. */
+    void setDataAside() throws IOException;
+  }
+
+  /** Opens a new generation on the volume, and starts the cores. */
+  OpenVolume openVolume(LocalDisk disk) throws IOException;
+
+  /** Returns the listeners, besides the peer port, without which the member must not start. */
+  default List<PortListener> getRequiredListeners() {
+    return List.of();
+  }
+
+  /** Called once, when the required ports have been bound. */
+  default void onPortsBound() {}
+
+  /** Offers the log of a refused volume to {@code owner}'s group, if this member can read it. */
+  default void offerLog(RefusedVolume volume, VolumeOwner owner) {}
+
+  default void onAddressesChanged() {}
+
+  /**
+   * Answers what is in flight, and redirects clients until they have left or the timeout ends. Only
+   * the first call has an effect.
+   */
+  default void drainClients(Duration timeout) {}
+}

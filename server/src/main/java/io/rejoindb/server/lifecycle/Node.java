@@ -1,0 +1,242 @@
+package io.rejoindb.server.lifecycle;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.core.CoreHost;
+import io.rejoindb.server.network.ConsensusNetwork;
+import io.rejoindb.server.node.EventLog;
+import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.node.LoggedEvent;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.node.NodeState;
+import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.Credentials;
+import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.server.transport.ProcessInfo;
+import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.transport.TlsSecurity;
+import io.rejoindb.server.transport.TransportSecurity;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The parts of a process that do not depend on its volume or on its kind. */
+final class Node implements NodeHandle {
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ServerOptions options;
+  private final Signals signals;
+  private final EventLog eventLog;
+  private final ClusterConfig config;
+  private final List<GroupId> groups;
+  private final AddressBook addressBook;
+  private final ListenAddresses addresses;
+  private final RandomGenerator random = new SecureRandom();
+  private final EventLoop eventLoop = Channels.createEventLoop("core");
+  private final TransportSecurity security;
+  private final PeerTransport transport;
+  private final ConsensusNetwork network;
+  private final CoreHost coreHost;
+  private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
+
+  /** Reads the configuration, and throws {@link ConfigException} if it is invalid. */
+  Node(ServerOptions options, Signals signals, EventLog eventLog) {
+    this.options = options;
+    this.signals = signals;
+    this.eventLog = eventLog;
+    config = ClusterConfig.load(options.configFile());
+    groups = findGroups(config, options);
+    addressBook = AddressBook.open(config, options.addressFile());
+    addresses = ListenAddresses.resolve(options, addressBook);
+    UUID instanceId = new UUID(random.nextLong(), random.nextLong());
+    ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
+    byte[] secret = config.getSecrets().readClusterSecret();
+    security =
+        config
+            .findTlsFiles()
+            .<TransportSecurity>map(TlsSecurity::new)
+            .orElse(TransportSecurity.PLAINTEXT);
+    transport =
+        new PeerTransport(
+            eventLoop,
+            new Credentials(config.getClusterId(), self, secret, random),
+            security,
+            HANDSHAKE_TIMEOUT);
+    network =
+        new ConsensusNetwork(
+            eventLoop,
+            transport,
+            config.getLayout(),
+            addressBook::findAddress,
+            problem -> eventLog.logEvent(null, LifecycleEvent.PEER_REJECTED, problem));
+    coreHost =
+        new CoreHost(
+            self, eventLoop, network, config.getTiming(), random, eventLog, signals::raiseFailure);
+  }
+
+  private static List<GroupId> findGroups(ClusterConfig config, ServerOptions options) {
+    MemberName name = options.name();
+    List<GroupId> groups = config.getLayout().getGroupsOf(name);
+    if (groups.isEmpty()) {
+      throw new ConfigException(
+          "--name %s is not a member of the cluster in %s; its names have the form %s"
+              .formatted(
+                  name, config.getFile(), config.getLayout().getMemberName(new GroupId(0), 0)));
+    }
+    boolean witness = config.getLayout().isWitness(name);
+    if (witness != (options.kind() == MemberKind.WITNESS)) {
+      throw new ConfigException(
+          "--name %s must be started with the %s command"
+              .formatted(name, witness ? "witness" : "replica"));
+    }
+    return groups;
+  }
+
+  ServerOptions getOptions() {
+    return options;
+  }
+
+  Signals getSignals() {
+    return signals;
+  }
+
+  EventLog getEventLog() {
+    return eventLog;
+  }
+
+  ListenAddresses getListenAddresses() {
+    return addresses;
+  }
+
+  RandomGenerator getRandom() {
+    return random;
+  }
+
+  TransportSecurity getSecurity() {
+    return security;
+  }
+
+  ConsensusNetwork getNetwork() {
+    return network;
+  }
+
+  CoreHost getCoreHost() {
+    return coreHost;
+  }
+
+  void setState(NodeState.Phase phase, String reason) {
+    state = new NodeState(phase, reason);
+  }
+
+  /** Enters {@code phase}, and logs {@code event} unless the state is unchanged. */
+  void setState(NodeState.Phase phase, LifecycleEvent event, String reason) {
+    if (!state.equals(new NodeState(phase, reason))) {
+      setState(phase, reason);
+      logEvent(event, reason);
+    }
+  }
+
+  /** Logs an event about the whole process. */
+  void logEvent(LifecycleEvent event, String detail) {
+    eventLog.logEvent(options.kind() == MemberKind.DATA ? groups.getFirst() : null, event, detail);
+  }
+
+  /** Opens a connection to the process that hosts {@code peer}. Any thread may call it. */
+  CompletableFuture<Channel> connectToHost(Purpose purpose, Peer peer) {
+    return CompletableFuture.supplyAsync(() -> network.connectToHost(purpose, peer), eventLoop)
+        .thenCompose(connection -> connection);
+  }
+
+  /** Returns an executor that starts a thread for each of its rare, blocking tasks. */
+  Executor getBlockingExecutor() {
+    return task -> Thread.ofPlatform().name("blocking-task").daemon().start(task);
+  }
+
+  /** Closes every connection of the event loop, and ends its thread. */
+  void close() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  @Override
+  public MemberName getName() {
+    return options.name();
+  }
+
+  @Override
+  public Address getAddress() {
+    return addresses.advertisedAddress();
+  }
+
+  @Override
+  public AddressBook getAddressBook() {
+    return addressBook;
+  }
+
+  @Override
+  public boolean isAuthenticationRequired() {
+    return config.isAuthenticationRequired(addresses.host().isLoopbackAddress());
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public PeerTransport getConnector() {
+    return transport;
+  }
+
+  @Override
+  public NodeState getState() {
+    return state;
+  }
+
+  @Override
+  public List<GroupId> getGroups() {
+    return groups;
+  }
+
+  @Override
+  public GroupView getView(GroupId group) {
+    return coreHost.getView(group);
+  }
+
+  @Override
+  public void addViewListener(Consumer<GroupView> listener) {
+    coreHost.addViewListener(listener);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> callCore(GroupId group, Function<Replica, T> action) {
+    return coreHost.callCore(group, action);
+  }
+
+  @Override
+  public List<LoggedEvent> getRecentEvents() {
+    return eventLog.getRecentEvents();
+  }
+}

@@ -1,0 +1,81 @@
+package io.rejoindb.server.lifecycle;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.identity.VolumeOwner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a process runs while its volume is refused: cores that say so, and perhaps a donor. */
+final class RefusedVolume implements AutoCloseable {
+  private record DirectoryVersion(@Nullable Object fileKey, FileTime modifiedTime) {}
+
+  private final Node node;
+  private final Path directory;
+  private final Optional<DirectoryVersion> refusedVersion;
+  private @Nullable DonorOffer offer;
+
+  /** Starts the cores. The caller has released the volume's lock. */
+  RefusedVolume(Node node, Path directory) {
+    this.node = node;
+    this.directory = directory;
+    this.refusedVersion = readVersion(directory);
+    for (GroupId group : node.getGroups()) {
+      node.getCoreHost()
+          .startRefusedCore(
+              group,
+              node.getOptions().kind(),
+              (_, detail) -> node.getSignals().raiseExit(ExitCode.SUPERSEDED, detail));
+    }
+  }
+
+  /** Offers the volume's log if {@code owner} is another data member of this cluster. */
+  void offerLog(VolumeOwner owner, StateStore.Factory stores) {
+    if (owner.cluster().equals(node.getConfig().getClusterId())
+        && owner.group() != null
+        && owner.group().value() < node.getConfig().getLayout().groupCount()) {
+      offer = new DonorOffer(node, directory, stores);
+      offer.start();
+    }
+  }
+
+  /** Returns whether the directory has changed and is unlocked, so that it is worth reopening. */
+  boolean checkReplaced() {
+    if (readVersion(directory).equals(refusedVersion) && (offer == null || !offer.isOutdated())) {
+      return false;
+    }
+    if (offer != null) {
+      offer.withdraw();
+    }
+    try {
+      LocalDisk.lock(directory).close();
+      return true;
+    } catch (IOException lockedOrMissing) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (offer != null) {
+      offer.close();
+    }
+    node.getCoreHost().stopCores();
+  }
+
+  private static Optional<DirectoryVersion> readVersion(Path directory) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+      return Optional.of(new DirectoryVersion(attributes.fileKey(), attributes.lastModifiedTime()));
+    } catch (IOException missing) {
+      return Optional.empty();
+    }
+  }
+}

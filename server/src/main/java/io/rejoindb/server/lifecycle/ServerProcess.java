@@ -1,0 +1,71 @@
+package io.rejoindb.server.lifecycle;
+
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.node.EventLog;
+import io.rejoindb.server.node.LifecycleEvent;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** One run of a replica or witness. It touches no JVM-wide state, so tests can run several. */
+public final class ServerProcess {
+  private static final Duration LOG_CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ServerOptions options;
+  private final Consumer<String> output;
+  private final Signals signals = new Signals();
+  private final EventLog eventLog;
+
+  /** Creates a process that writes its log lines to {@code output}. */
+  public ServerProcess(ServerOptions options, Consumer<String> output) {
+    this.options = options;
+    this.output = output;
+    this.eventLog = new EventLog(options.name(), output);
+  }
+
+  /** Runs on the calling thread until the process must exit. */
+  public ExitCode run() throws InterruptedException {
+    try {
+      Node node = new Node(options, signals, eventLog);
+      Signal.Exit exit = runNode(node);
+      node.logEvent(
+          getEvent(exit.code()), "exit code " + exit.code().getValue() + ": " + exit.detail());
+      return exit.code();
+    } catch (ConfigException invalid) {
+      output.accept("rejoindb: " + invalid.getMessage());
+      return ExitCode.INVALID_CONFIGURATION;
+    } finally {
+      eventLog.close(LOG_CLOSE_TIMEOUT);
+    }
+  }
+
+  /** Makes {@link #run} hand over leadership and return. Any thread may call it. */
+  public void requestStop(String cause) {
+    signals.raiseExit(ExitCode.STOPPED, cause);
+  }
+
+  /** Makes {@link #run} return because of an unexpected exception. Any thread may call it. */
+  public void reportFailure(Throwable failure) {
+    signals.raiseFailure(failure);
+  }
+
+  private Signal.Exit runNode(Node node) throws InterruptedException {
+    try {
+      Member member =
+          options.kind() == MemberKind.DATA ? new DataMember(node) : new WitnessMember(node);
+      return new Supervisor(node, member).run();
+    } finally {
+      node.close();
+    }
+  }
+
+  private static LifecycleEvent getEvent(ExitCode code) {
+    return switch (code) {
+      case SUPERSEDED -> LifecycleEvent.SUPERSEDED;
+      case VOLUME_FAILED -> LifecycleEvent.VOLUME_FAILED;
+      default -> LifecycleEvent.EXITED;
+    };
+  }
+}

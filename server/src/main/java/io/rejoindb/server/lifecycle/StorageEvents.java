@@ -1,0 +1,51 @@
+package io.rejoindb.server.lifecycle;
+
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.node.NodeState.Phase;
+import io.rejoindb.server.volume.StorageListener;
+import io.rejoindb.storage.disk.CorruptDataException;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Turns the reports of the storage threads into signals for the main thread. */
+record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
+    implements StorageListener {
+
+  /** Raises the signal for a failure of the log or the record store. Any thread may call it. */
+  static void reportFailure(Node node, Throwable failure) {
+    String detail = Supervisor.describeFailure(failure);
+    switch (failure) {
+      case CorruptDataException _ ->
+          node.getSignals().raise(new Signal.Rebuild(LifecycleEvent.VOLUME_CORRUPT, detail));
+      case IOException _ -> node.getSignals().raiseExit(ExitCode.VOLUME_FAILED, detail);
+      default -> node.getSignals().raiseFailure(failure);
+    }
+  }
+
+  @Override
+  public void onLogCompacted(LogPosition base) {
+    compactionListener.accept(base);
+  }
+
+  @Override
+  public void onDiskFullChanged(boolean diskFull) {
+    Phase phase = node.getState().phase();
+    if (diskFull && phase == Phase.RUNNING) {
+      node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, "a write waits for free space");
+    } else if (!diskFull && phase == Phase.DISK_FULL) {
+      node.setState(Phase.RUNNING, "");
+    }
+  }
+
+  @Override
+  public void onCorruption(CorruptDataException corruption) {
+    reportFailure(node, corruption);
+  }
+
+  @Override
+  public void onFailure(Throwable failure) {
+    reportFailure(node, failure);
+  }
+}

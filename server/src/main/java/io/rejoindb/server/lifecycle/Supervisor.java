@@ -1,0 +1,193 @@
+package io.rejoindb.server.lifecycle;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.node.NodeState.Phase;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.disk.VolumeLockedException;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRefusedException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a process from the volume's lock to its exit, as often as it has to reopen the volume. */
+final class Supervisor {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FAILURE_DRAIN_TIMEOUT = Duration.ofMillis(200);
+
+  private final Node node;
+  private final Member member;
+  private final Signals signals;
+  private final Path directory;
+  private final Listeners listeners;
+  private final List<FileReloader> reloaders;
+
+  Supervisor(Node node, Member member) {
+    this.node = node;
+    this.member = member;
+    this.signals = node.getSignals();
+    this.directory = node.getOptions().volumeDirectory().toAbsolutePath();
+    this.listeners = new Listeners(node, member);
+    this.reloaders =
+        List.of(
+            new FileReloader(node, node.getAddressBook()::reload, this::onAddressesChanged),
+            new FileReloader(
+                node,
+                node.getSecurity()::reload,
+                () -> node.logEvent(LifecycleEvent.CERTIFICATES_RELOADED, "for new connections")));
+  }
+
+  /** Returns once the process must exit. It then holds neither a port nor the volume's lock. */
+  Signal.Exit run() throws InterruptedException {
+    try {
+      createMissingDirectory();
+      while (true) {
+        if (signals.awaitSignal(attemptStart()) instanceof Signal.Exit exit) {
+          return exit;
+        }
+      }
+    } catch (IOException failure) {
+      return new Signal.Exit(ExitCode.VOLUME_FAILED, describeFailure(failure));
+    } finally {
+      node.getCoreHost().stopCores();
+      member.drainClients(FAILURE_DRAIN_TIMEOUT);
+      listeners.close();
+    }
+  }
+
+  static String describeFailure(Throwable failure) {
+    return failure.getClass() == IOException.class
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
+  }
+
+  private void createMissingDirectory() throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && Files.notExists(directory)) {
+      Files.createDirectories(directory);
+      try (FileChannel parentDirectory = FileChannel.open(parent)) {
+        parentDirectory.force(true);
+      }
+    }
+  }
+
+  /** Runs on the volume for as long as possible, and returns the delay before the next attempt. */
+  private Duration attemptStart() throws IOException, InterruptedException {
+    String refusalReason;
+    VolumeOwner owner = null;
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      if (!listeners.bindRequiredPorts()) {
+        return RETRY_INTERVAL;
+      }
+      if (!(runOnVolume(disk) instanceof Signal.Refuse refuse)) {
+        return Duration.ZERO;
+      }
+      refusalReason = refuse.detail();
+    } catch (VolumeLockedException locked) {
+      node.setState(Phase.WAITING_FOR_LOCK, LifecycleEvent.WAITING_FOR_LOCK, getMessage(locked));
+      listeners.onWaitingForLock();
+      return RETRY_INTERVAL;
+    } catch (DiskFullException full) {
+      node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, getMessage(full));
+      listeners.bindHttpPort();
+      return POLL_INTERVAL;
+    } catch (VolumeRefusedException refused) {
+      refusalReason = getMessage(refused);
+      owner = refused.getOwner();
+    }
+    runRefused(refusalReason, owner);
+    return Duration.ZERO;
+  }
+
+  private Signal runOnVolume(LocalDisk disk) throws IOException, InterruptedException {
+    try (Member.OpenVolume volume = member.openVolume(disk)) {
+      Signal signal;
+      try {
+        node.setState(Phase.RUNNING, "");
+        while ((signal = pollSignal()) == null) {
+          disk.checkAttached();
+        }
+        handOverIfStopping(signal);
+      } finally {
+        node.getCoreHost().stopCores();
+      }
+      if (signal instanceof Signal.Rebuild rebuild) {
+        node.setState(Phase.STARTING, rebuild.cause(), rebuild.detail());
+        volume.setDataAside();
+      }
+      return signal;
+    } finally {
+      signals.clearUnlessExit();
+    }
+  }
+
+  private void runRefused(String reason, @Nullable VolumeOwner owner) throws InterruptedException {
+    node.setState(Phase.REFUSED, LifecycleEvent.VOLUME_REFUSED, reason);
+    try (RefusedVolume volume = new RefusedVolume(node, directory)) {
+      if (owner != null) {
+        member.offerLog(volume, owner);
+      }
+      Signal signal;
+      do {
+        signal = pollSignal();
+      } while (signal == null && !volume.checkReplaced());
+      handOverIfStopping(signal);
+    }
+  }
+
+  private @Nullable Signal pollSignal() throws InterruptedException {
+    listeners.bindHttpPort();
+    reloaders.forEach(FileReloader::reloadFile);
+    return signals.awaitSignal(POLL_INTERVAL);
+  }
+
+  private void onAddressesChanged() {
+    node.getEventLoop().execute(node.getNetwork()::refreshAddresses);
+    member.onAddressesChanged();
+  }
+
+  /** Announces a requested stop, waits for a new leader, and lets the clients move to it. */
+  private void handOverIfStopping(@Nullable Signal signal) throws InterruptedException {
+    if (!(signal instanceof Signal.Exit exit && exit.code() == ExitCode.STOPPED)) {
+      return;
+    }
+    node.setState(Phase.STOPPING, LifecycleEvent.STOPPING, exit.detail());
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    for (GroupId group : node.getGroups()) {
+      node.callCore(group, Supervisor::beginShutdown);
+    }
+    while (isLeading() && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(2);
+    }
+    member.drainClients(DRAIN_TIMEOUT);
+  }
+
+  private static boolean beginShutdown(Replica replica) {
+    replica.beginShutdown();
+    return true;
+  }
+
+  private boolean isLeading() {
+    return node.callCore(
+            node.getGroups().getFirst(),
+            replica -> replica.getStatus().report().has(Report.Flag.LEADING))
+        .exceptionally(_ -> false)
+        .join();
+  }
+
+  private static String getMessage(IOException failure) {
+    return String.valueOf(failure.getMessage());
+  }
+}

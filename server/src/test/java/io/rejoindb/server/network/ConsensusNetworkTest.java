@@ -1,0 +1,304 @@
+package io.rejoindb.server.network;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.server.transport.TestProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ConsensusNetworkTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("t", 2, 3, 1);
+  private static final GenerationId GENERATION = new GenerationId(UUID.randomUUID());
+
+  private record Connected(Peer peer) {}
+
+  private record Disconnected(Peer peer) {}
+
+  private record Refused(Address address) {}
+
+  private record Received(Peer sender, Envelope envelope) {}
+
+  private final List<Host> hosts = new ArrayList<>();
+
+  @AfterEach
+  void stopHosts() {
+    hosts.forEach(host -> host.process.close());
+  }
+
+  @Test
+  void connectsWhenOnlyOneSideKnowsTheOtherAndKeepsMessageOrder() throws Exception {
+    TestCore first = new Host("t-0-0").attachCore(0);
+    TestCore second = new Host("t-0-1").attachCore(0);
+    first.host.configureAddress(second.host);
+
+    assertThat(second.takeEvent()).isEqualTo(new Connected(first.peer));
+    for (int number = 0; number < 100; number++) {
+      second.send(first.peer, createProbe(number));
+    }
+
+    assertThat(first.takeEvent()).isEqualTo(new Connected(second.peer));
+    for (int number = 0; number < 100; number++) {
+      assertThat(first.takeEvent()).isEqualTo(new Received(second.peer, createProbe(number)));
+    }
+  }
+
+  @Test
+  void reportsNoDisconnectionWhenBothSidesDial() throws Exception {
+    Host firstHost = new Host("t-0-0");
+    Host secondHost = new Host("t-0-1");
+    // Neither side can tell from these aliases that it is already connected.
+    firstHost.configureAddress("t-0-1", new Address("localhost", secondHost.getAddress().port()));
+    secondHost.configureAddress("t-0-0", new Address("localhost", firstHost.getAddress().port()));
+    TestCore first = firstHost.attachCore(0);
+    TestCore second = secondHost.attachCore(0);
+    assertThat(first.takeEvent()).isEqualTo(new Connected(second.peer));
+    assertThat(second.takeEvent()).isEqualTo(new Connected(first.peer));
+
+    Thread.sleep(Link.DUPLICATE_CLOSE_DELAY_MILLIS * 3 / 2);
+    first.send(second.peer, createProbe(1));
+    second.send(first.peer, createProbe(2));
+
+    assertThat(second.takeEvent()).isEqualTo(new Received(first.peer, createProbe(1)));
+    assertThat(first.takeEvent()).isEqualTo(new Received(second.peer, createProbe(2)));
+  }
+
+  @Test
+  void reportsADeadProcessAndConnectsToItsReplacement() throws Exception {
+    TestCore survivor = new Host("t-0-0").attachCore(0);
+    TestCore victim = new Host("t-0-1").attachCore(0);
+    victim.host.configureAddress(survivor.host);
+    survivor.awaitEvent(new Connected(victim.peer));
+
+    victim.host.process.close();
+    survivor.awaitEvent(new Disconnected(victim.peer));
+    survivor.awaitEvent(new Refused(victim.host.getAddress()));
+
+    TestCore replacement =
+        new Host(
+                new TestProcess(
+                    TestProcess.Options.createDefault("t-0-1"), victim.host.getAddress()))
+            .attachCore(0);
+    survivor.awaitEvent(new Connected(replacement.peer));
+  }
+
+  @Test
+  void reportsAnAddressOfAnotherGroupAsRefused() throws Exception {
+    TestCore core = new Host("t-0-0").attachCore(0);
+    TestCore stranger = new Host("t-1-1").attachCore(1);
+
+    core.host.configureAddress("t-0-1", stranger.host.getAddress());
+
+    assertThat(core.takeEvent()).isEqualTo(new Refused(stranger.host.getAddress()));
+    assertThat(stranger.events).isEmpty();
+  }
+
+  @Test
+  void learnsAddressesFromPeers() throws Exception {
+    TestCore hub = new Host("t-0-0").attachCore(0);
+    TestCore second = new Host("t-0-1").attachCore(0);
+    TestCore third = new Host("t-0-2").attachCore(0);
+
+    hub.host.configureAddress(second.host);
+    hub.host.configureAddress(third.host);
+
+    second.awaitEvent(new Connected(third.peer));
+  }
+
+  @Test
+  void connectsToItsOwnPredecessorAtTheAddressInTheMembership() throws Exception {
+    TestCore zombie = new Host("t-0-0").attachCore(0);
+    TestCore replacement = new Host("t-0-0").attachCore(0);
+    Seat seat =
+        Seat.createAbsent(zombie.peer.name(), MemberKind.DATA)
+            .admit(Role.VOTER, GENERATION, zombie.host.getAddress());
+
+    replacement.host.runTask(
+        () -> replacement.endpoint.setMembership(new Membership(List.of(seat))));
+
+    assertThat(zombie.takeEvent()).isEqualTo(new Connected(replacement.peer));
+  }
+
+  @Test
+  void separatesTheGroupsOfAWitnessAndRestartsOneCore() throws Exception {
+    Host witness = new Host("t-witness-0");
+    TestCore witnessOfFirst = witness.attachCore(0);
+    TestCore witnessOfSecond = witness.attachCore(1);
+    TestCore replica = new Host("t-1-0").attachCore(1);
+    replica.host.configureAddress(witness);
+    assertThat(replica.takeEvent()).isEqualTo(new Connected(witnessOfSecond.peer));
+
+    witness.runTask(() -> witness.network.detachCore(witnessOfSecond.endpoint));
+    TestCore restarted = witness.attachCore(1);
+
+    assertThat(replica.takeEvent()).isEqualTo(new Disconnected(witnessOfSecond.peer));
+    assertThat(replica.takeEvent()).isEqualTo(new Connected(restarted.peer));
+    replica.send(witnessOfSecond.peer, createProbe(1));
+    replica.send(restarted.peer, createProbe(2));
+    assertThat(restarted.takeEvent()).isEqualTo(new Connected(replica.peer));
+    assertThat(restarted.takeEvent()).isEqualTo(new Received(replica.peer, createProbe(2)));
+    assertThat(witnessOfFirst.events).isEmpty();
+  }
+
+  @Test
+  void dropsMessagesBeyondTheQueueLimit() throws Exception {
+    TestCore sender = new Host("t-0-0").attachCore(0);
+    TestCore receiver = new Host("t-0-1").attachCore(0);
+    sender.host.configureAddress(receiver.host);
+    sender.awaitEvent(new Connected(receiver.peer));
+    receiver.awaitEvent(new Connected(sender.peer));
+    int payloadLength = 1 << 20;
+    int capacity = Link.QUEUE_LIMITS.high() / payloadLength;
+    DataEntry entry =
+        new DataEntry(new LogPosition(new Term(1), new LogIndex(1)), new byte[payloadLength]);
+    Envelope append =
+        createEnvelope(new Message.Append(LogPosition.ZERO, List.of(entry), LogIndex.ZERO, 0));
+
+    sender.host.runTask(() -> {
+      for (int count = 0; count < 2 * capacity; count++) {
+        sender.endpoint.send(receiver.peer, append);
+      }
+      sender.endpoint.flush();
+    });
+    for (int count = 0; count < capacity; count++) {
+      assertThat(receiver.takeEvent()).isEqualTo(new Received(sender.peer, append));
+    }
+    sender.send(receiver.peer, createProbe(1));
+
+    assertThat(receiver.takeEvent()).isEqualTo(new Received(sender.peer, createProbe(1)));
+  }
+
+  private static Envelope createProbe(int number) {
+    return createEnvelope(new Message.Probe(number));
+  }
+
+  private static Envelope createEnvelope(Message message) {
+    return new Envelope(null, GENERATION, new Term(1), message);
+  }
+
+  private final class Host {
+    final TestProcess process;
+    final Map<MemberName, Address> addresses = new ConcurrentHashMap<>();
+    final ConsensusNetwork network;
+
+    Host(String name) {
+      this(TestProcess.start(TestProcess.Options.createDefault(name)));
+    }
+
+    Host(TestProcess process) {
+      this.process = process;
+      network =
+          new ConsensusNetwork(
+              process.getEventLoop(),
+              process.getTransport(),
+              LAYOUT,
+              name -> Optional.ofNullable(addresses.get(name)),
+              _ -> {});
+      hosts.add(this);
+    }
+
+    Address getAddress() {
+      return process.getInfo().address();
+    }
+
+    void configureAddress(Host other) {
+      configureAddress(other.process.getInfo().name().value(), other.getAddress());
+    }
+
+    void configureAddress(String name, Address address) {
+      addresses.put(new MemberName(name), address);
+      runTask(network::refreshAddresses);
+    }
+
+    TestCore attachCore(int group) {
+      TestCore core = new TestCore(this);
+      runTask(() -> {
+        core.endpoint = network.createEndpoint(new GroupId(group), core.peer, core);
+        network.attachCore(core.endpoint);
+      });
+      return core;
+    }
+
+    void runTask(Runnable task) {
+      CompletableFuture.runAsync(task, process.getEventLoop()).join();
+    }
+  }
+
+  private static final class TestCore implements PeerListener {
+    final Host host;
+    final Peer peer;
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    CoreEndpoint endpoint;
+
+    TestCore(Host host) {
+      this.host = host;
+      this.peer = new Peer(host.process.getInfo().name(), new ProcessId(UUID.randomUUID()));
+    }
+
+    void send(Peer recipient, Envelope envelope) {
+      host.runTask(() -> {
+        endpoint.send(recipient, envelope);
+        endpoint.flush();
+      });
+    }
+
+    Object takeEvent() throws InterruptedException {
+      Object event = events.poll(30, SECONDS);
+      assertThat(event).as("next event of %s", peer).isNotNull();
+      return event;
+    }
+
+    /** Skips events until {@code expected}, and fails if it does not come. */
+    void awaitEvent(Object expected) throws InterruptedException {
+      while (!takeEvent().equals(expected)) {}
+    }
+
+    @Override
+    public void onPeerConnected(Peer other) {
+      events.add(new Connected(other));
+    }
+
+    @Override
+    public void onPeerDisconnected(Peer other) {
+      events.add(new Disconnected(other));
+    }
+
+    @Override
+    public void onConnectionRefused(Address address) {
+      events.add(new Refused(address));
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope) {
+      events.add(new Received(sender, envelope));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.rejoindb.server.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.MemberName;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** The event loop and the listening peer transport of one simulated process. */
+public final class TestProcess implements AutoCloseable {
+  public static final ClusterId CLUSTER = new ClusterId(UUID.randomUUID());
+  public static final String SECRET = "0123456789abcdef0123456789abcdef";
+
+  /** Everything but the address. */
+  public record Options(
+      String name,
+      ClusterId cluster,
+      String secret,
+      TransportSecurity security,
+      Duration handshakeTimeout) {
+    public static Options createDefault(String name) {
+      return new Options(name, CLUSTER, SECRET, TransportSecurity.PLAINTEXT, Duration.ofMinutes(1));
+    }
+
+    Options withSecurity(TransportSecurity newSecurity) {
+      return new Options(name, cluster, secret, newSecurity, handshakeTimeout);
+    }
+  }
+
+  private final EventLoop eventLoop = Channels.createEventLoop("test-process");
+  private final PeerTransport transport;
+  private final ChannelFuture binding;
+
+  public TestProcess(Options options, Address address) {
+    ProcessInfo self = new ProcessInfo(new MemberName(options.name()), UUID.randomUUID(), address);
+    Credentials credentials =
+        new Credentials(
+            options.cluster(), self, options.secret().getBytes(UTF_8), new SecureRandom());
+    transport =
+        new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());
+    binding =
+        transport
+            .createListener()
+            .bind(address.host(), Ports.getPeerPort(address))
+            .awaitUninterruptibly();
+  }
+
+  /** Starts a process on a free port below the ephemeral range. */
+  public static TestProcess start(Options options) {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      TestProcess process = new TestProcess(options, new Address("127.0.0.1", port));
+      if (process.binding.isSuccess()) {
+        return process;
+      }
+      process.close();
+    }
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  public PeerTransport getTransport() {
+    return transport;
+  }
+
+  public ProcessInfo getInfo() {
+    return transport.getSelf();
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}
