@@ -1,0 +1,101 @@
+package io.rejoindb.simulation.control;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.simulation.host.Cluster;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.invariant.FaultBound;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The administrative commands, sent to the cores as the command line sends them. */
+public final class Operator {
+  private static final Comparator<Report> LOG_ORDER =
+      Comparator.<Report>comparingInt(
+              report -> report.history() == null ? -1 : report.history().epoch())
+          .thenComparing(Report::lastPosition);
+
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final FaultBound faultBound;
+
+  public Operator(Cluster cluster, Scheduler scheduler, FaultBound faultBound) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.faultBound = faultBound;
+  }
+
+  /** Sends a declaration to the responsive members that satisfy {@code reaches}. */
+  public void declareLost(Member lost, Predicate<Member> reaches) {
+    Seat seat =
+        findMostUpToDateCore()
+            .map(CoreHost::getStatus)
+            .map(ReplicaStatus::membership)
+            .map(entry -> entry.membership().findSeat(lost.name()))
+            .orElse(null);
+    if (seat == null || seat.generation() == null) {
+      return;
+    }
+    LossDeclaration declaration = new LossDeclaration(lost.name(), seat.generation());
+    faultBound.recordDeclaration(lost, declaration);
+    for (Member member : scheduler.listMembers()) {
+      CoreHost core = scheduler.findResponsiveCore(member);
+      if (core != null && reaches.test(member)) {
+        sendRequest(core, "declare-lost " + lost, replica -> replica.declareLost(declaration));
+      }
+    }
+  }
+
+  /** Offers {@code force-recover} to every data member that has the most up-to-date log. */
+  public void forceRecover() {
+    findMostUpToDateCore()
+        .ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
+  }
+
+  /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
+  public void transferLeadership(@Nullable Member target) {
+    for (CoreHost core : cluster.listServingCores()) {
+      sendRequest(
+          core,
+          "transfer-leadership " + target,
+          replica -> replica.transferLeadership(target == null ? null : target.name()));
+    }
+  }
+
+  public void replaceMember(Member oldMember, Member newMember) {
+    for (CoreHost core : cluster.listServingCores()) {
+      sendRequest(
+          core,
+          "replace-member " + oldMember + " " + newMember,
+          replica -> replica.replaceMember(oldMember.name(), newMember.name()));
+    }
+  }
+
+  private Optional<CoreHost> findMostUpToDateCore() {
+    List<CoreHost> cores =
+        scheduler.listDataMembers().stream()
+            .map(scheduler::findResponsiveCore)
+            .filter(Objects::nonNull)
+            .toList();
+    return cores.stream().max(Comparator.comparing(core -> core.getStatus().report(), LOG_ORDER));
+  }
+
+  private static void sendRequest(
+      CoreHost core, String command, Function<Replica, RequestResult> request) {
+    core.deliver(
+        replica -> {
+          RequestResult result = request.apply(replica);
+          core.recordDecision(() -> command + ": " + result);
+        });
+  }
+}

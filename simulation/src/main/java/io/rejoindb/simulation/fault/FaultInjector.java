@@ -1,0 +1,178 @@
+package io.rejoindb.simulation.fault;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.control.InitCommand;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.network.LinkQuality;
+import java.util.List;
+
+/** Injects a {@link FaultMix}: some faults at random times, others just after a core's decision. */
+public final class FaultInjector implements Observer {
+  /** Keeps the number of processes within the pool of addresses. */
+  private static final int MAX_PROCESS_COUNT = 24;
+
+  private final Group group;
+  private final FaultMix mix;
+  private final InitCommand init;
+  private final FaultContext context;
+  private final SeededRandom random;
+  private final Supervisor supervisor;
+  private final ProcessFaults processFaults;
+  private final NetworkFaults networkFaults;
+  private final VolumeFaults volumeFaults;
+  private final OperatorFaults operatorFaults;
+  private int remainingTimedCount;
+  private int remainingAimedCount;
+
+  public FaultInjector(Group group, FaultMix mix, InitCommand init) {
+    this.group = group;
+    this.mix = mix;
+    this.init = init;
+    this.context = new FaultContext(group, mix);
+    this.random = context.getRandom();
+    this.supervisor = new Supervisor(context);
+    this.processFaults = new ProcessFaults(context, supervisor);
+    this.networkFaults = new NetworkFaults(context);
+    this.volumeFaults = new VolumeFaults(context, supervisor, processFaults, networkFaults);
+    this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
+  }
+
+  /** Runs the simulation until the mix's faults have struck, and ends those still in effect. */
+  public void run() {
+    group.cluster().addObserver(supervisor);
+    group.cluster().addObserver(this);
+    group.checkers().committedLog().addListener(operatorFaults);
+    group.cluster().getNetwork().setQuality(mix.linkQuality());
+    remainingTimedCount = mix.faultCount();
+    remainingAimedCount = mix.faultCount();
+    group.cluster().listProcesses().forEach(volumeFaults::takeSnapshot);
+    while (remainingTimedCount-- > 0) {
+      group.environment().loop().runFor(random.drawExponential(mix.meanInterval()));
+      volumeFaults.takeSnapshot(drawProcess());
+      injectFault(drawTarget());
+    }
+    group.environment().loop().runFor(context.drawDuration());
+    group.environment().trace().recordDecision("fault", () -> "faults stop");
+    context.deactivate();
+    supervisor.removeLockWaiters();
+    group.cluster().getNetwork().setQuality(LinkQuality.RELIABLE);
+  }
+
+  @Override
+  public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
+    if (remainingAimedCount <= 0
+        || !mix.triggers().contains(event.kind())
+        || !random.drawChance(mix.triggerProbability())) {
+      return;
+    }
+    remainingAimedCount--;
+    context.scheduleFault(0, () -> volumeFaults.takeSnapshot(drawProcess()));
+    context.scheduleFault(
+        random.drawLogUniform(10 * MICROSECOND, 20 * MILLISECOND),
+        () -> injectFault(chooseAimedTarget(core, event)));
+  }
+
+  /** Returns the deciding process, that of the member which the decision is about, or any. */
+  private ReplicaProcess chooseAimedTarget(CoreHost core, ReplicaEvent event) {
+    return switch (random.nextInt(4)) {
+      case 0, 1 -> core.getProcess();
+      case 2 ->
+          group.scheduler().listMembers().stream()
+              .filter(member -> member.name().equals(event.member()))
+              .map(group.scheduler()::getProcess)
+              .findFirst()
+              .orElse(core.getProcess());
+      default -> drawProcess();
+    };
+  }
+
+  private ReplicaProcess drawTarget() {
+    List<CoreHost> leaders = group.cluster().listServingCores();
+    return !leaders.isEmpty() && random.drawChance(0.25)
+        ? random.drawElement(leaders).getProcess()
+        : drawProcess();
+  }
+
+  /** Draws a member's latest process, which may be down, or sometimes a zombie. */
+  private ReplicaProcess drawProcess() {
+    List<ReplicaProcess> running = group.cluster().listProcesses();
+    return !running.isEmpty() && random.drawChance(0.2)
+        ? random.drawElement(running)
+        : group.scheduler().getProcess(context.drawMember());
+  }
+
+  private void injectFault(ReplicaProcess target) {
+    if (!group.scheduler().isMember(target.getMember())
+        || group.cluster().listProcesses().size() >= MAX_PROCESS_COUNT) {
+      return;
+    }
+    FaultKind kind = random.drawElement(mix.weightedKinds());
+    group.environment().trace().recordDecision("fault", () -> kind + " at " + target);
+    if (applyFault(kind, target)) {
+      group.environment().counters().increment(kind);
+    }
+  }
+
+  /** Returns false if the fault bound, or the state of the target, ruled the fault out. */
+  private boolean applyFault(FaultKind kind, ReplicaProcess target) {
+    Member member = target.getMember();
+    return switch (kind) {
+      case WIPE -> volumeFaults.wipe(member);
+      case ROLL_BACK -> volumeFaults.rollBack(member);
+      case CLONE -> volumeFaults.startClone(member);
+      case IMPOSTOR -> volumeFaults.startImpostor(member);
+      case SWAP_VOLUMES -> volumeFaults.swapVolumes(member, context.drawMember());
+      case FOREIGN_VOLUME -> volumeFaults.attachForeignVolume(member, context.drawMember());
+      case BIT_FLIP -> volumeFaults.flipBit(target);
+      case DECLARE_LOST -> operatorFaults.declareLost(member);
+      case REPLACE_MEMBER -> operatorFaults.replaceMember(member);
+      default -> {
+        applyHarmlessFault(kind, target);
+        yield true;
+      }
+    };
+  }
+
+  /** Applies a fault that damages no member. */
+  private void applyHarmlessFault(FaultKind kind, ReplicaProcess target) {
+    Member member = target.getMember();
+    switch (kind) {
+      case KILL -> target.crash(ExitCause.KILLED);
+      case GRACEFUL_STOP -> processFaults.stopGracefully(target);
+      case POWER_LOSS -> target.crash(ExitCause.POWER_LOSS);
+      case POWER_CUT -> processFaults.cutPower();
+      case CRASH_AT_DISK_OPERATION -> processFaults.crashAtDiskOperation(target);
+      case CRASH_AT_START -> processFaults.crashAtStart(member);
+      case LONG_OUTAGE -> processFaults.keepDown(member);
+      case PAUSE -> processFaults.pause(target, context.drawDuration(), false);
+      case SUSPEND -> processFaults.pause(target, context.drawDuration(), true);
+      case CLOCK_JUMP -> target.advanceClock(10 * context.drawDuration());
+      case ADDRESS_CHANGE -> processFaults.changeAddress(member);
+      case START_ON_LOCKED_VOLUME -> processFaults.startOnLockedVolume(member);
+      case FAILED_FSYNC -> volumeFaults.failSync(target);
+      case FULL_DISK -> volumeFaults.fillDisk(target);
+      case HUNG_DISK -> volumeFaults.hangDisk(target);
+      case ISOLATE -> networkFaults.isolate(target);
+      case PARTITION -> networkFaults.isolateWithOthers(target, context.drawDuration());
+      case ONE_WAY_PARTITION -> networkFaults.cutOneWay(target);
+      case CUT_LINK -> networkFaults.cutLink(target, drawProcess());
+      case RESET_CONNECTIONS -> group.cluster().getNetwork().resetConnections(target.getAddress());
+      case DEGRADE_LINKS -> networkFaults.degradeLinks();
+      case HEAL_LINKS -> networkFaults.healLinks();
+      case TRANSFER_LEADERSHIP ->
+          group.operator().transferLeadership(random.nextBoolean() ? member : null);
+      case FORCE_RECOVER -> group.operator().forceRecover();
+      case RERUN_INIT -> init.start();
+      default -> throw new IllegalArgumentException("fault kind can do damage: " + kind);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.rejoindb.simulation.fault;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.network.LinkQuality;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The character of one seed's faults. Leaving out half of the kinds lets the others combine in
+ * depth, which an even mix of all kinds rarely does.
+ *
+ * @param weightedKinds each enabled kind, as often as its weight
+ * @param triggers the decisions of a core that faults are aimed at
+ * @param faultCount how many faults strike at random times; as many again may be aimed
+ * @param maxDuration the longest downtime, pause or partition, apart from long outages
+ * @param strikesDuringInit whether faults begin before the group exists
+ */
+public record FaultMix(
+    List<FaultKind> weightedKinds,
+    Set<ReplicaEvent.Kind> triggers,
+    double triggerProbability,
+    int faultCount,
+    long meanInterval,
+    long maxDuration,
+    DamagePolicy damagePolicy,
+    LinkQuality linkQuality,
+    boolean strikesDuringInit) {
+  /** How much damage the scheduler may do. */
+  public enum DamagePolicy {
+    /** A minority of the data members, with the witnesses counted among them. */
+    WITHIN_BOUND,
+    /** A minority of the data members, and any witnesses. */
+    ANY_WITNESSES,
+    /** Any. Rules 1 to 3 must hold regardless, and the operator may force a recovery. */
+    UNBOUNDED
+  }
+
+  public static FaultMix draw(SeededRandom random) {
+    int policyDraw = random.nextInt(10);
+    DamagePolicy policy =
+        policyDraw == 0
+            ? DamagePolicy.UNBOUNDED
+            : policyDraw == 1 ? DamagePolicy.ANY_WITNESSES : DamagePolicy.WITHIN_BOUND;
+    return new FaultMix(
+        drawKinds(random, policy),
+        drawTriggers(random),
+        random.nextDouble(),
+        random.nextInt(8, 33),
+        random.drawLogUniform(20 * MILLISECOND, 600 * MILLISECOND),
+        random.drawLogUniform(100 * MILLISECOND, 3_000 * MILLISECOND),
+        policy,
+        random.nextBoolean() ? LinkQuality.RELIABLE : drawLinkQuality(random, 0.05),
+        random.drawChance(0.15));
+  }
+
+  static LinkQuality drawLinkQuality(SeededRandom random, double maxProbability) {
+    return new LinkQuality(
+        random.drawLogUniform(MILLISECOND / 4, 30 * MILLISECOND),
+        random.nextDouble(maxProbability),
+        random.nextDouble(maxProbability),
+        random.nextDouble(maxProbability),
+        random.drawLogUniform(20 * MILLISECOND, 3_000 * MILLISECOND));
+  }
+
+  private static List<FaultKind> drawKinds(SeededRandom random, DamagePolicy policy) {
+    List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.POWER_CUT, FaultKind.KILL));
+    for (FaultKind kind : FaultKind.values()) {
+      boolean permitted = kind != FaultKind.FORCE_RECOVER || policy == DamagePolicy.UNBOUNDED;
+      if (random.nextBoolean() && permitted) {
+        kinds.addAll(Collections.nCopies(kind.getWeight() * random.nextInt(1, 4), kind));
+      }
+    }
+    return kinds;
+  }
+
+  private static Set<ReplicaEvent.Kind> drawTriggers(SeededRandom random) {
+    Set<ReplicaEvent.Kind> triggers = EnumSet.noneOf(ReplicaEvent.Kind.class);
+    for (ReplicaEvent.Kind kind : ReplicaEvent.Kind.values()) {
+      if (random.drawChance(0.2)) {
+        triggers.add(kind);
+      }
+    }
+    return triggers;
+  }
+
+  @Override
+  public String toString() {
+    return "%d faults, %d ms apart, up to %d ms long, %s, of %s, aimed at %s, on %s"
+        .formatted(
+            faultCount,
+            meanInterval / MILLISECOND,
+            maxDuration / MILLISECOND,
+            damagePolicy,
+            EnumSet.copyOf(weightedKinds),
+            triggers,
+            linkQuality);
+  }
+}

@@ -1,0 +1,104 @@
+package io.rejoindb.simulation.fault;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.network.Links;
+import io.rejoindb.simulation.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Partitions and bad links. Partitions overlap, and each ends on its own. */
+final class NetworkFaults {
+  private record Cut(List<Address> sources, List<Address> destinations) {}
+
+  private final FaultContext context;
+  private final SimulatedNetwork network;
+  private final SeededRandom random;
+  private final List<Cut> cuts = new ArrayList<>();
+
+  NetworkFaults(FaultContext context) {
+    this.context = context;
+    this.network = context.getGroup().cluster().getNetwork();
+    this.random = context.getRandom();
+  }
+
+  void isolate(ReplicaProcess process) {
+    separate(List.of(process.getAddress()), context.drawDuration());
+  }
+
+  /** Separates {@code process} and a random share of the other addresses from the rest. */
+  void isolateWithOthers(ReplicaProcess process, long duration) {
+    double share = random.nextDouble(0.6);
+    separate(
+        Links.ADDRESSES.stream()
+            .filter(address -> address.equals(process.getAddress()) || random.drawChance(share))
+            .toList(),
+        duration);
+  }
+
+  void cutOneWay(ReplicaProcess process) {
+    List<Address> side = List.of(process.getAddress());
+    List<Address> others = SimulatedNetwork.listOtherAddresses(side);
+    cut(random.nextBoolean() ? new Cut(side, others) : new Cut(others, side), context.drawDuration());
+  }
+
+  void cutLink(ReplicaProcess first, ReplicaProcess second) {
+    long duration = context.drawLongDuration();
+    cut(new Cut(List.of(first.getAddress()), List.of(second.getAddress())), duration);
+    cut(new Cut(List.of(second.getAddress()), List.of(first.getAddress())), duration);
+  }
+
+  void degradeLinks() {
+    network.setQuality(FaultMix.drawLinkQuality(random, 0.4));
+    context.scheduleUndo(
+        context.drawDuration(), () -> network.setQuality(context.getMix().linkQuality()));
+  }
+
+  void healLinks() {
+    cuts.clear();
+    network.healLinks();
+    record("all links heal");
+  }
+
+  private void separate(List<Address> side, long duration) {
+    List<Address> others = SimulatedNetwork.listOtherAddresses(side);
+    cut(new Cut(side, others), duration);
+    cut(new Cut(others, side), duration);
+  }
+
+  private void cut(Cut cut, long duration) {
+    cuts.add(cut);
+    network.cutLinks(cut.sources, cut.destinations);
+    record("cut", cut);
+    context.scheduleUndo(
+        duration,
+        () -> {
+          if (cuts.remove(cut)) {
+            record("heal", cut);
+            network.healLinks();
+            cuts.forEach(other -> network.cutLinks(other.sources, other.destinations));
+          }
+        });
+  }
+
+  private void record(String text) {
+    context.getGroup().environment().trace().recordDecision("network", () -> text);
+  }
+
+  private void record(String action, Cut cut) {
+    context
+        .getGroup()
+        .environment()
+        .trace()
+        .recordDecision(
+            "network",
+            () -> action + " " + listProcesses(cut.sources) + " -> " + listProcesses(cut.destinations));
+  }
+
+  private List<ReplicaProcess> listProcesses(List<Address> addresses) {
+    return context.getGroup().cluster().listProcesses().stream()
+        .filter(process -> addresses.contains(process.getAddress()))
+        .toList();
+  }
+}

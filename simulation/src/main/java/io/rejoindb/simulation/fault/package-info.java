@@ -1,0 +1,2 @@
+/** The faults of a seeded run: which are enabled, when they strike and what they do. */
+package io.rejoindb.simulation.fault;

@@ -1,0 +1,110 @@
+package io.rejoindb.simulation.host;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.kernel.Violation;
+import java.nio.ByteBuffer;
+
+/** One write or read, sent to one serving session. A write's payload starts with its id. */
+public final class ClientRequest implements ProposalCallback, ReadCallback {
+  /** What the client has been told. */
+  public enum Outcome {
+    PENDING,
+    WRITE_ACKNOWLEDGED,
+    WRITE_NOT_APPLIED,
+    WRITE_OUTCOME_UNKNOWN,
+    READ_CONFIRMED,
+    READ_REJECTED
+  }
+
+  /** The id of no request. */
+  public static final long NO_ID = 0;
+
+  private final Cluster cluster;
+  private final CoreHost core;
+  private final ServingSession session;
+  private final long id;
+  private Outcome outcome = Outcome.PENDING;
+
+  ClientRequest(Cluster cluster, CoreHost core, ServingSession session, long id) {
+    this.cluster = cluster;
+    this.core = core;
+    this.session = session;
+    this.id = id;
+  }
+
+  /** Returns the id of the write that {@code entry} holds, or {@link #NO_ID}. */
+  public static long findWriteId(LogEntry entry) {
+    return entry instanceof DataEntry data && data.payload().length > 0
+        ? ByteBuffer.wrap(data.payload()).getLong()
+        : NO_ID;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public ServingSession getSession() {
+    return session;
+  }
+
+  public HistoryId getHistoryId() {
+    return session.history().id();
+  }
+
+  public Outcome getOutcome() {
+    return outcome;
+  }
+
+  byte[] createPayload(int paddingByteCount) {
+    return ByteBuffer.allocate(Long.BYTES + paddingByteCount).putLong(id).array();
+  }
+
+  @Override
+  public void onCommitted(LogPosition position) {
+    complete(Outcome.WRITE_ACKNOWLEDGED);
+    cluster.notifyObservers(observer -> observer.onWriteAcknowledged(core, this, position));
+  }
+
+  @Override
+  public void onNotApplied() {
+    complete(Outcome.WRITE_NOT_APPLIED);
+    cluster.notifyObservers(observer -> observer.onWriteNotApplied(core, this));
+  }
+
+  @Override
+  public void onOutcomeUnknown() {
+    complete(Outcome.WRITE_OUTCOME_UNKNOWN);
+  }
+
+  @Override
+  public void onConfirmed(LogIndex readIndex) {
+    complete(Outcome.READ_CONFIRMED);
+    cluster.notifyObservers(observer -> observer.onReadConfirmed(core, this, readIndex));
+  }
+
+  @Override
+  public void onRejected() {
+    complete(Outcome.READ_REJECTED);
+  }
+
+  private void complete(Outcome newOutcome) {
+    if (outcome != Outcome.PENDING) {
+      throw new Violation("OneOutcomePerRequest", this + ": " + outcome + ", then " + newOutcome);
+    }
+    outcome = newOutcome;
+    cluster.getEnvironment().counters().increment(outcome);
+    cluster.getEnvironment().trace().recordMessage(core, () -> this + ": " + outcome);
+  }
+
+  @Override
+  public String toString() {
+    return "request " + id;
+  }
+}

@@ -1,0 +1,138 @@
+package io.rejoindb.simulation.host;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.disk.Device;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The running processes of one group, with their network. It has no policy of its own. */
+public final class Cluster {
+  private final Environment environment;
+  private final HostSettings settings;
+  private final SimulatedNetwork network;
+  private final WatermarkRegistry watermarks = new WatermarkRegistry();
+  private final List<Observer> observers = new ArrayList<>();
+  private final List<ReplicaProcess> processes = new ArrayList<>();
+  private int processCount;
+  private int volumeCount;
+  private long requestCount;
+
+  public Cluster(Environment environment, HostSettings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    this.network = new SimulatedNetwork(environment);
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public HostSettings getSettings() {
+    return settings;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public WatermarkRegistry getWatermarks() {
+    return watermarks;
+  }
+
+  /** Observers are notified in the order in which they were added. */
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  public SimulatedVolume createVolume() {
+    return new SimulatedVolume(++volumeCount, new Device(), null);
+  }
+
+  /** Takes an atomic snapshot of {@code volume}, which may be in use. */
+  public SimulatedVolume copyVolume(SimulatedVolume volume) {
+    return new SimulatedVolume(++volumeCount, volume.getDevice().copy(), volume.getOwner());
+  }
+
+  /** Starts a process, which opens {@code volume} after its start-up time and once it is free. */
+  public ReplicaProcess startProcess(Member member, SimulatedVolume volume, Address address) {
+    ReplicaProcess process = new ReplicaProcess(this, ++processCount, member, volume, address);
+    processes.add(process);
+    environment.trace().recordDecision(process, () -> "starts on " + volume + " at " + address);
+    notifyObservers(observer -> observer.onProcessStarted(process));
+    process.start();
+    return process;
+  }
+
+  /** Returns the running processes, oldest first. */
+  public List<ReplicaProcess> listProcesses() {
+    return List.copyOf(processes);
+  }
+
+  public List<ReplicaProcess> listProcesses(Member member) {
+    List<ReplicaProcess> found = new ArrayList<>(2);
+    for (ReplicaProcess process : processes) {
+      if (process.getMember().equals(member)) {
+        found.add(process);
+      }
+    }
+    return found;
+  }
+
+  /** Returns every core that believes that it serves, zombies included. */
+  public List<CoreHost> listServingCores() {
+    List<CoreHost> cores = new ArrayList<>(2);
+    for (ReplicaProcess process : processes) {
+      CoreHost core = process.getCore();
+      if (core != null && core.getSession() != null) {
+        cores.add(core);
+      }
+    }
+    return cores;
+  }
+
+  /** Proposes a write to {@code core} under {@code session}, which may have ended. */
+  public ClientRequest submitWrite(CoreHost core, ServingSession session, int paddingByteCount) {
+    ClientRequest write = new ClientRequest(this, core, session, ++requestCount);
+    environment.trace().recordMessage(core, () -> write + ": write");
+    core.deliver(replica -> replica.propose(session, write.createPayload(paddingByteCount), write));
+    return write;
+  }
+
+  public ClientRequest submitRead(CoreHost core, ServingSession session) {
+    ClientRequest read = new ClientRequest(this, core, session, ++requestCount);
+    environment.trace().recordMessage(core, () -> read + ": read");
+    core.deliver(
+        replica -> {
+          notifyObservers(observer -> observer.onReadStarted(core, read));
+          replica.confirmRead(session, read);
+        });
+    return read;
+  }
+
+  void notifyObservers(Consumer<Observer> notification) {
+    for (Observer observer : observers) {
+      notification.accept(observer);
+    }
+  }
+
+  void removeProcess(ReplicaProcess process) {
+    processes.remove(process);
+  }
+
+  @Nullable CoreHost findCore(Peer peer) {
+    for (ReplicaProcess process : processes) {
+      for (CoreHost core : process.listCores()) {
+        if (core.getIdentity().self().equals(peer)) {
+          return core;
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,243 @@
+package io.rejoindb.simulation.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.port.Network;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.consensus.port.Ports;
+import io.rejoindb.consensus.port.ReplicaListener;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.network.Endpoint;
+import io.rejoindb.simulation.network.Receiver;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one {@link Replica} in passes, and connects its ports to the simulation. */
+public final class CoreHost implements Receiver, Network, ReplicaListener, OutsideWatermarks {
+  private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final ReplicaProcess process;
+  private final ReplicaIdentity identity;
+  private final SeededRandom random;
+  private final Endpoint endpoint;
+  private final SimulatedStorage storage;
+  private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
+    private @Nullable Replica replica;
+  private @Nullable ServingSession session;
+  private long deadline;
+  private long timerTime = NOT_SCHEDULED;
+  private boolean passScheduled;
+  private boolean inPass;
+  private boolean closed;
+
+  CoreHost(Cluster cluster, ReplicaProcess process, ReplicaIdentity identity, VolumeAccess access) {
+    this.cluster = cluster;
+    this.environment = cluster.getEnvironment();
+    this.process = process;
+    this.identity = identity;
+    this.random = environment.random().fork();
+    this.endpoint = cluster.getNetwork().openEndpoint(identity.self(), identity.address(), this);
+    this.storage = new SimulatedStorage(cluster, this, access);
+  }
+
+  void start() {
+    cluster.notifyObservers(observer -> observer.onCoreStarted(this));
+    storage.reportOpened();
+    DurableState state = storage.getDurableState();
+    LogSummary log = storage.getAccess().getLogSummary();
+    Ports ports = new Ports(this, storage, this, this, random.fork());
+    replica =
+        new Replica(identity, state, log, cluster.getSettings().timing(), ports, process.readClock());
+    runPass();
+  }
+
+  void close(boolean resetConnections) {
+    if (!closed) {
+      closed = true;
+      session = null;
+      endpoint.close(resetConnections);
+      storage.cancelTransfer();
+    }
+  }
+
+  public ReplicaProcess getProcess() {
+    return process;
+  }
+
+  public ReplicaIdentity getIdentity() {
+    return identity;
+  }
+
+  public SimulatedStorage getStorage() {
+    return storage;
+  }
+
+  /** Returns the session under which the core serves, or null. */
+  public @Nullable ServingSession getSession() {
+    return session;
+  }
+
+  public ReplicaStatus getStatus() {
+    return requireNonNull(replica).getStatus();
+  }
+
+  public void recordDecision(Supplier<String> text) {
+    environment.trace().recordDecision(this, text);
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public boolean isPaused() {
+    return process.isPaused();
+  }
+
+  @Override
+  public void deliver(Consumer<Replica> event) {
+    if (closed) {
+      return;
+    }
+    pendingEvents.add(event);
+    if (passScheduled) {
+      return;
+    }
+    if (inPass || isPaused() || random.drawChance(cluster.getSettings().batchingProbability())) {
+      passScheduled = true;
+      process.schedule(random.nextLong(HostSettings.MAX_BATCHING_DELAY), this::runScheduledPass);
+    } else {
+      runPass();
+    }
+  }
+
+  private void runScheduledPass() {
+    passScheduled = false;
+    runPass();
+  }
+
+  /** Runs a pass with the pending events, if any, and sets the timer for the next one. */
+  void runPass() {
+    if (closed) {
+      return;
+    }
+    Replica core = requireNonNull(replica);
+    List<Consumer<Replica>> events = pendingEvents;
+    pendingEvents = new ArrayList<>(2);
+    inPass = true;
+    core.setTime(process.readClock());
+    for (Consumer<Replica> event : events) {
+      event.accept(core);
+    }
+    deadline = core.flush();
+    inPass = false;
+    setTimer();
+  }
+
+  /** A timer is never cancelled: one that fires before the current deadline only sets another. */
+  private void setTimer() {
+    long delay = Math.clamp(deadline - process.readClock(), 0, HostSettings.MAX_TIMER_DELAY);
+    long time = environment.loop().getTime() + delay;
+    if (time < timerTime) {
+      timerTime = time;
+      process.schedule(delay, () -> onTimer(time));
+    }
+  }
+
+  private void onTimer(long time) {
+    if (time != timerTime || closed) {
+      return;
+    }
+    timerTime = NOT_SCHEDULED;
+    if (deadline - process.readClock() <= 0) {
+      runPass();
+    } else {
+      setTimer();
+    }
+  }
+
+  @Override
+  public void send(Peer peer, Envelope envelope) {
+    environment.trace().recordMessage(this, () -> MessageFormatter.format(cluster, peer, envelope));
+    cluster.notifyObservers(observer -> observer.onMessageSent(this, peer, envelope));
+    endpoint.send(peer, cluster.getSettings().encodesMessages() ? reencode(envelope) : envelope);
+  }
+
+  private static Envelope reencode(Envelope envelope) {
+    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope));
+    MessageCodec.encode(envelope, buffer);
+    return MessageCodec.decode(buffer.flip());
+  }
+
+  @Override
+  public void setMembership(Membership membership) {
+    endpoint.setMembership(membership);
+  }
+
+  @Override
+  public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
+    boolean answered = !random.drawChance(cluster.getSettings().watermarkTimeoutProbability());
+    List<Watermark> watermarks = answered ? cluster.getWatermarks().listWatermarks() : List.of();
+    long delay = answered ? random.nextLong(HostSettings.MAX_BATCHING_DELAY) : timeout.toNanos();
+    process.schedule(delay, () -> deliver(_ -> onFetched.accept(watermarks)));
+  }
+
+  @Override
+  public void onServingStarted(ServingSession newSession) {
+    session = newSession;
+    recordDecision(() -> "serves in term " + newSession.term());
+    cluster.notifyObservers(observer -> observer.onServingStarted(this, newSession));
+  }
+
+  @Override
+  public void onServingStopped() {
+    session = null;
+  }
+
+  @Override
+  public void onLeaderChanged(@Nullable LeaderHint leader) {}
+
+  @Override
+  public void onEvent(ReplicaEvent event) {
+    environment.counters().increment(event.kind());
+    recordDecision(() -> event.kind() + " " + event.member() + ": " + event.detail());
+    cluster.notifyObservers(observer -> observer.onReplicaEvent(this, event));
+  }
+
+  @Override
+  public void onStopped(StopReason reason, String detail) {
+    recordDecision(() -> "core stops, " + reason + ": " + detail);
+    process.schedule(0, () -> process.onCoreStopped(this, reason));
+  }
+
+  @Override
+  public String toString() {
+    return switch (identity.volumeUse()) {
+      case OWN -> process.toString();
+      case REFUSED -> process + "!";
+      case DONOR -> process + ">" + identity.self().name();
+    };
+  }
+}

@@ -1,0 +1,20 @@
+package io.rejoindb.simulation.host;
+
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+
+/**
+ * A name that the scheduler starts processes under.
+ *
+ * @param seatIndex the member's index in every membership, which a replacement inherits
+ */
+public record Member(MemberName name, MemberKind kind, int seatIndex) {
+  public boolean isWitness() {
+    return kind == MemberKind.WITNESS;
+  }
+
+  @Override
+  public String toString() {
+    return name.toString();
+  }
+}

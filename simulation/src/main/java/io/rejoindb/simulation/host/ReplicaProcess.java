@@ -1,0 +1,238 @@
+package io.rejoindb.simulation.host;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.port.StopReason;
+import io.rejoindb.simulation.disk.SimulatedCrash;
+import io.rejoindb.simulation.disk.SimulatedDisk;
+import io.rejoindb.simulation.disk.SimulatedSyncFailure;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One operating-system process of a member: its clock, its threads and the ways that it ends. */
+public final class ReplicaProcess {
+  private static final int MAX_OPERATIONS_BEFORE_CRASH = 5;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final SeededRandom random;
+  private final String label;
+  private final Member member;
+  private final SimulatedVolume volume;
+  private final Address address;
+  private final SimulatedDisk disk;
+  private final CoreLauncher launcher;
+  private final List<Runnable> deferredActions = new ArrayList<>();
+  private ExitCause crashCause = ExitCause.KILLED;
+  private long clockOffset;
+  private boolean paused;
+  private boolean diskHung;
+  private boolean exited;
+
+  ReplicaProcess(
+      Cluster cluster, int number, Member member, SimulatedVolume volume, Address address) {
+    this.cluster = cluster;
+    this.environment = cluster.getEnvironment();
+    this.random = environment.random().fork();
+    this.label = member + "." + number;
+    this.member = member;
+    this.volume = volume;
+    this.address = address;
+    this.clockOffset = random.nextLong() >> 8;
+    this.disk =
+        new SimulatedDisk(
+            volume.getDevice(),
+            random,
+            () -> cluster.notifyObservers(observer -> observer.onVolumeModified(this)));
+    this.launcher = new CoreLauncher(cluster, this);
+  }
+
+  void start() {
+    schedule(random.nextLong(cluster.getSettings().maxStartupTime()), launcher::openVolume);
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  public SimulatedVolume getVolume() {
+    return volume;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the lineage that the volume had when the process last opened it. */
+  public SimulatedVolume.Lineage getOpenedLineage() {
+    return launcher.getOpenedLineage();
+  }
+
+  /** Returns the core that runs under the member's name, if there is one. */
+  public @Nullable CoreHost getCore() {
+    return launcher.getCore();
+  }
+
+  public boolean hasRefusedVolume() {
+    return launcher.hasRefusedVolume();
+  }
+
+  public boolean isRunning() {
+    return !exited;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public void pause() {
+    paused = true;
+  }
+
+  /** Resumes the threads. What became due meanwhile runs in order, but not necessarily at once. */
+  public void resume() {
+    paused = false;
+    List<Runnable> actions = List.copyOf(deferredActions);
+    deferredActions.clear();
+    actions.forEach(action -> schedule(0, action));
+  }
+
+  /** Moves the process's clock forward. */
+  public void advanceClock(long duration) {
+    clockOffset += duration;
+    schedule(0, () -> listCores().forEach(CoreHost::runPass));
+  }
+
+  /** Hides {@code duration} of the current pause from the process's clock, as a suspended VM does. */
+  public void hidePause(long duration) {
+    if (paused) {
+      clockOffset -= duration;
+    }
+  }
+
+  public void setDiskHung(boolean diskHung) {
+    this.diskHung = diskHung;
+  }
+
+  /** Announces the shutdown, and exits after {@code gracePeriod}. */
+  public void stop(long gracePeriod) {
+    CoreHost core = getCore();
+    if (core != null) {
+      core.deliver(Replica::beginShutdown);
+    }
+    schedule(gracePeriod, () -> exit(ExitCause.STOPPED));
+  }
+
+  /** Ends the process now, at an arbitrary point of the storage requests that are under way. */
+  public void crash(ExitCause cause) {
+    CoreHost core = getCore();
+    if (core != null && !diskHung) {
+      crashAfter(random.nextInt(MAX_OPERATIONS_BEFORE_CRASH), cause);
+      paused = true;
+      core.getStorage().runPendingRequests();
+    }
+    exit(cause);
+  }
+
+  /** Ends the process after {@code operationCount} more changes or syncs of its disk. */
+  public void crashAfter(int operationCount, ExitCause cause) {
+    crashCause = cause;
+    disk.crashAfter(operationCount);
+  }
+
+  /** Runs {@code action} on one of the process's threads: later if paused, never after its exit. */
+  void schedule(long delay, Runnable action) {
+    environment
+        .loop()
+        .schedule(
+            delay,
+            () -> {
+              if (exited) {
+                return;
+              }
+              if (paused) {
+                deferredActions.add(action);
+              } else {
+                action.run();
+              }
+            });
+  }
+
+  long readClock() {
+    return environment.loop().getTime() + clockOffset;
+  }
+
+  boolean isDiskHung() {
+    return diskHung;
+  }
+
+  List<CoreHost> listCores() {
+    return launcher.listCores();
+  }
+
+  /** Runs {@code action}, handles its failure as the server does, and returns whether it ended. */
+  boolean runOnDisk(DiskAction action) {
+    try {
+      action.run();
+      return true;
+    } catch (DiskFullException full) {
+      environment.counters().increment(RarePath.WAITED_FOR_SPACE);
+    } catch (ImageUnavailableException unavailable) {
+      environment.trace().recordDecision(this, unavailable::toString);
+    } catch (CorruptDataException corrupt) {
+      environment.counters().increment(RarePath.CORRUPTION_FOUND_WHILE_RUNNING);
+      environment.trace().recordDecision(this, corrupt::toString);
+      launcher.handleCorruption();
+    } catch (SimulatedSyncFailure failure) {
+      exit(ExitCause.VOLUME_FAILED);
+    } catch (IOException unexpected) {
+      throw new UncheckedIOException(unexpected);
+    } catch (SimulatedCrash crash) {
+      CoreHost core = getCore();
+      environment.counters().increment(RarePath.CRASH_BETWEEN_DISK_OPERATIONS);
+      if (core != null && core.getStorage().isInstalling()) {
+        environment.counters().increment(RarePath.CRASH_DURING_INSTALL);
+      }
+      exit(crashCause);
+    }
+    return false;
+  }
+
+  void onCoreStopped(CoreHost core, StopReason reason) {
+    launcher.onCoreStopped(core, reason);
+  }
+
+  void exit(ExitCause cause) {
+    if (exited) {
+      return;
+    }
+    exited = true;
+    environment.counters().increment(cause);
+    environment.trace().recordDecision(this, () -> "exits: " + cause);
+    boolean heldLock = volume.getLockHolder() == this;
+    launcher.closeCores(cause != ExitCause.POWER_LOSS);
+    launcher.releaseLock();
+    if (cause == ExitCause.POWER_LOSS && heldLock && volume.getDevice().losePower(random)) {
+      environment.counters().increment(RarePath.UNSYNCED_DATA_LOST);
+    }
+    cluster.removeProcess(this);
+    cluster.notifyObservers(observer -> observer.onProcessExited(this, cause));
+  }
+
+  @Override
+  public String toString() {
+    return label;
+  }
+}

@@ -1,0 +1,65 @@
+package io.rejoindb.simulation.host;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Stands for one storage thread. It runs requests in order, and repeats one on a full disk. */
+final class RequestQueue {
+  private final Cluster cluster;
+  private final CoreHost core;
+  private final Queue<DiskAction> requests = new ArrayDeque<>();
+  private boolean scheduled;
+
+  RequestQueue(Cluster cluster, CoreHost core) {
+    this.cluster = cluster;
+    this.core = core;
+  }
+
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
+  void submit(DiskAction request) {
+    requests.add(request);
+    scheduleNext(drawLatency());
+  }
+
+  /** Runs the first request, and returns false if it has to be repeated. */
+  boolean runFirst() {
+    DiskAction request = requests.peek();
+    if (request == null || core.isClosed()) {
+      return false;
+    }
+    boolean completed = core.getProcess().runOnDisk(request);
+    if (completed) {
+      requests.remove();
+    }
+    return completed;
+  }
+
+  void runAll() {
+    boolean completed;
+    do {
+      completed = runFirst();
+    } while (completed);
+  }
+
+  private void scheduleNext(long delay) {
+    if (!scheduled && !requests.isEmpty() && !core.isClosed()) {
+      scheduled = true;
+      core.getProcess().schedule(delay, this::runScheduled);
+    }
+  }
+
+  private void runScheduled() {
+    boolean completed = !core.getProcess().isDiskHung() && runFirst();
+    scheduled = false;
+    scheduleNext(completed ? drawLatency() : HostSettings.RETRY_INTERVAL);
+  }
+
+  /** Mostly a small part of the maximum, so that requests overtake messages and vice versa. */
+  private long drawLatency() {
+    var random = cluster.getEnvironment().random();
+    return random.nextLong(cluster.getSettings().maxDiskLatency()) >> random.nextInt(4);
+  }
+}

@@ -1,0 +1,27 @@
+package io.rejoindb.simulation.host;
+
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Watermark;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Stands for the replicas of other groups, which remember this group's committed positions. */
+public final class WatermarkRegistry {
+  private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+
+  WatermarkRegistry() {}
+
+  public void recordPosition(History history, LogPosition position) {
+    watermarks.merge(
+        history.id(),
+        new Watermark(history.id(), history.epoch(), position),
+        (known, offered) -> offered.position().isAfter(known.position()) ? offered : known);
+  }
+
+  List<Watermark> listWatermarks() {
+    return List.copyOf(watermarks.values());
+  }
+}

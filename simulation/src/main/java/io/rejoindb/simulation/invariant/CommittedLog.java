@@ -1,0 +1,90 @@
+package io.rejoindb.simulation.invariant;
+
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Observer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the commits of all replicas, and reports each entry of each history once, in order. */
+public final class CommittedLog implements Observer {
+  /** What wrote a membership. */
+  public enum Origin {
+    /** A leader, under rules 2 and 3. */
+    LEADER,
+    /** A recovery of the initial history: the membership is the first entry of its term. */
+    RECOVERY,
+    /** {@code init}, or a recovery of a later history, which may be the forced one. */
+    OPERATOR
+  }
+
+  /** A committed membership with its predecessor. */
+  public record Change(@Nullable Membership previous, MembershipEntry entry, Origin origin) {}
+
+  /** Receives the committed entries of the newest history that has committed any. */
+  public interface Listener {
+    default void onMembershipCommitted(Change change) {}
+
+    /** {@code membership} is the one in effect at {@code position}. */
+    default void onEntryCommitted(HistoryId history, LogPosition position, Membership membership) {}
+  }
+
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Map<HistoryId, LogPosition> lastPositions = new HashMap<>();
+  private @Nullable HistoryId newestHistory;
+  private @Nullable Membership membership;
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns the last committed membership of the newest history. */
+  public @Nullable Membership getMembership() {
+    return membership;
+  }
+
+  public boolean hasCommitted(HistoryId history) {
+    return lastPositions.containsKey(history);
+  }
+
+  @Override
+  public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> entries) {
+    if (!lastPositions.containsKey(history)) {
+      newestHistory = history;
+      membership = null;
+    }
+    if (!history.equals(newestHistory)) {
+      return;
+    }
+    for (LogEntry entry : entries) {
+      LogPosition last = lastPositions.getOrDefault(history, LogPosition.ZERO);
+      if (entry.index().isAfter(last.index())) {
+        lastPositions.put(history, entry.position());
+        reportEntry(core, history, entry, entry.position().term().isAfter(last.term()));
+      }
+    }
+  }
+
+  private void reportEntry(CoreHost core, HistoryId history, LogEntry entry, boolean startsTerm) {
+    if (entry instanceof MembershipEntry membershipEntry) {
+      boolean initialHistory = lastPositions.size() == 1 && membership != null;
+      Origin origin =
+          !startsTerm ? Origin.LEADER : initialHistory ? Origin.RECOVERY : Origin.OPERATOR;
+      Change change = new Change(membership, membershipEntry, origin);
+      membership = membershipEntry.membership();
+      core.recordDecision(() -> "commits " + entry.position() + " " + membershipEntry.membership());
+      listeners.forEach(listener -> listener.onMembershipCommitted(change));
+    }
+    Membership current = membership;
+    if (current != null) {
+      listeners.forEach(listener -> listener.onEntryCommitted(history, entry.position(), current));
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.rejoindb.simulation.invariant;
+
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.kernel.Trace;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accounting of the protocol's fault bound.
+ *
+ * <p>A member is damaged from the moment a process under its name is given anything but its intact
+ * volume, or it is declared lost. It is repaired when no process of it runs that was never
+ * admitted, or that a recovery replaced without preparing it, and an entry proposed after that has
+ * committed with the member as a voter. From then on the voter's volume is the intact one.
+ *
+ * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
+ * recovery appends its membership while a majority is damaged.
+ */
+public final class FaultBound implements Observer, CommittedLog.Listener {
+  private final Trace trace;
+  private final Generations generations;
+  private final CommittedLog committedLog;
+  private final int dataSeatCount;
+  private final List<SeatDamage> seats;
+  private final Map<HistoryId, LogPosition> lastProposed = new HashMap<>();
+
+  FaultBound(
+      Trace trace,
+      Generations generations,
+      CommittedLog committedLog,
+      int dataSeatCount,
+      int witnessCount) {
+    this.trace = trace;
+    this.generations = generations;
+    this.committedLog = committedLog;
+    this.dataSeatCount = dataSeatCount;
+    this.seats = Stream.generate(SeatDamage::new).limit(dataSeatCount + witnessCount).toList();
+  }
+
+  public boolean isDamaged(Member member) {
+    return getSeat(member).isDamaged();
+  }
+
+  /** Returns whether a majority of the data members is damaged. */
+  public boolean isExceeded() {
+    return countDamaged(dataSeatCount) > dataSeatCount / 2;
+  }
+
+  /** Returns the volume that {@code member} can restart on without damage, if there is one. */
+  public @Nullable SimulatedVolume findIntactVolume(Member member) {
+    return getSeat(member).findIntactVolume();
+  }
+
+  /**
+   * Returns whether the bound would hold with {@code members} damaged too. A member whose volume
+   * has been corrupted counts already, because its next start damages it.
+   */
+  public boolean permitsDamage(List<Member> members, boolean countWitnesses) {
+    int exposedCount = 0;
+    for (int i = 0; i < (countWitnesses ? seats.size() : dataSeatCount); i++) {
+      int seatIndex = i;
+      SeatDamage seat = seats.get(i);
+      if (seat.isDamaged()
+          || seat.findIntactVolume() == null
+          || members.stream().anyMatch(member -> member.seatIndex() == seatIndex)) {
+        exposedCount++;
+      }
+    }
+    return exposedCount <= dataSeatCount / 2;
+  }
+
+  public void recordDeclaration(Member member, LossDeclaration declaration) {
+    getSeat(member).addDeclaration(declaration.generation());
+    markDamaged(member);
+  }
+
+  @Override
+  public void onProcessStarted(ReplicaProcess process) {
+    getSeat(process.getMember()).addUnaccounted(process);
+    onVolumeLocked(process);
+  }
+
+  @Override
+  public void onVolumeLocked(ReplicaProcess process) {
+    if (getSeat(process.getMember()).recordOpening(process.getVolume())) {
+      markDamaged(process.getMember());
+    }
+  }
+
+  /** A process that starts a second core has set its data aside or refused its volume. */
+  @Override
+  public void onCoreStarted(CoreHost core) {
+    ReplicaProcess process = core.getProcess();
+    if (core.getIdentity().volumeUse() == VolumeUse.REFUSED) {
+      markDamaged(process.getMember());
+    }
+    getSeat(process.getMember()).addUnaccounted(process);
+  }
+
+  @Override
+  public void onProcessExited(ReplicaProcess process, ExitCause cause) {
+    getSeat(process.getMember()).removeUnaccounted(process, lastProposed);
+  }
+
+  @Override
+  public void onEntriesAppended(CoreHost core, HistoryId history, List<LogEntry> entries) {
+    LogPosition position = entries.getLast().position();
+    if (position.isAfter(lastProposed.getOrDefault(history, LogPosition.ZERO))) {
+      lastProposed.put(history, position);
+    }
+  }
+
+  @Override
+  public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
+    switch (event.kind()) {
+      case ADMITTED ->
+          getSeat(core.getProcess().getMember()).removeUnaccounted(core.getProcess(), lastProposed);
+      case RECOVERY_MEMBERSHIP_APPENDED -> checkRecovery(core, dataSeatCount);
+      case RECOVERY_USED_WITNESS -> checkRecovery(core, seats.size());
+      default -> {}
+    }
+  }
+
+  private void checkRecovery(CoreHost coordinator, int countedSeatCount) {
+    History history = coordinator.getStorage().getHistory();
+    boolean forced =
+        history != null && history.epoch() > 0 && !committedLog.hasCommitted(history.id());
+    int damagedCount = countDamaged(countedSeatCount);
+    if (!forced && damagedCount > dataSeatCount / 2) {
+      throw new BeyondFaultBound(coordinator + " recovers with " + damagedCount + " damaged");
+    }
+  }
+
+  @Override
+  public void onMembershipCommitted(CommittedLog.Change change) {
+    Membership previous = change.previous();
+    if (previous == null || change.origin() == CommittedLog.Origin.LEADER) {
+      return;
+    }
+    for (int i = 0; i < seats.size(); i++) {
+      Seat before = previous.seats().get(i);
+      CoreHost holder = generations.findHolder(before);
+      if (holder != null
+          && !holder.isClosed()
+          && holder != generations.findHolder(change.entry().membership().seats().get(i))
+          && before.isListedIn(
+              List.of(holder.getStorage().getDurableState().generations().getLast()))) {
+        seats.get(i).addUnaccounted(holder.getProcess());
+      }
+    }
+  }
+
+  @Override
+  public void onEntryCommitted(HistoryId history, LogPosition position, Membership membership) {
+    for (int i = 0; i < seats.size(); i++) {
+      Seat seat = membership.seats().get(i);
+      if (seats.get(i).isDamaged() && seat.isVoter()) {
+        CoreHost holder = generations.findHolder(seat);
+        if (holder != null && seats.get(i).repairAt(history, position, seat, holder)) {
+          trace.recordDecision("bound", () -> seat.name() + " is repaired at " + position);
+        }
+      }
+    }
+  }
+
+  private void markDamaged(Member member) {
+    if (!isDamaged(member)) {
+      trace.recordDecision("bound", () -> member + " is damaged");
+    }
+    getSeat(member).markDamaged(lastProposed);
+  }
+
+  private int countDamaged(int seatCount) {
+    return (int) seats.stream().limit(seatCount).filter(SeatDamage::isDamaged).count();
+  }
+
+  private SeatDamage getSeat(Member member) {
+    return seats.get(member.seatIndex());
+  }
+}

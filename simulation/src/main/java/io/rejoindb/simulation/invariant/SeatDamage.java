@@ -1,0 +1,83 @@
+package io.rejoindb.simulation.invariant;
+
+import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.host.SimulatedVolume.Lineage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Whether the member in one seat is damaged, and how far its repair has come. */
+final class SeatDamage {
+  /** The running processes that were never admitted, or that a recovery replaced unprepared. */
+  private final List<ReplicaProcess> unaccountedProcesses = new ArrayList<>();
+
+  private final List<Generation> declaredGenerations = new ArrayList<>();
+
+  /** What a process can open without damage; null until the member's first process starts. */
+  private @Nullable Lineage intactLineage;
+
+  /** The last positions proposed when {@code unaccountedProcesses} became empty. */
+  private Map<HistoryId, LogPosition> repairThresholds = Map.of();
+
+  private boolean damaged;
+
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  @Nullable SimulatedVolume findIntactVolume() {
+    return intactLineage != null && intactLineage.equals(intactLineage.volume().getLineage())
+        ? intactLineage.volume()
+        : null;
+  }
+
+  /** Returns whether opening {@code volume} damages the member. */
+  boolean recordOpening(SimulatedVolume volume) {
+    if (intactLineage == null) {
+      intactLineage = volume.getLineage();
+    }
+    return !volume.getLineage().equals(intactLineage);
+  }
+
+  void markDamaged(Map<HistoryId, LogPosition> lastProposed) {
+    damaged = true;
+    repairThresholds = new HashMap<>(lastProposed);
+  }
+
+  /** A declaration can stand in for a report for as long as the seat names its generation. */
+  void addDeclaration(Generation generation) {
+    declaredGenerations.add(generation);
+  }
+
+  void addUnaccounted(ReplicaProcess process) {
+    if (!unaccountedProcesses.contains(process)) {
+      unaccountedProcesses.add(process);
+    }
+  }
+
+  void removeUnaccounted(ReplicaProcess process, Map<HistoryId, LogPosition> lastProposed) {
+    if (unaccountedProcesses.remove(process) && damaged) {
+      repairThresholds = new HashMap<>(lastProposed);
+    }
+  }
+
+  /** Repairs the member if the commit of {@code position} does so, and returns whether it did. */
+  boolean repairAt(HistoryId history, LogPosition position, Seat seat, CoreHost holder) {
+    if (!unaccountedProcesses.isEmpty()
+        || declaredGenerations.contains(seat.generation())
+        || !position.isAfter(repairThresholds.getOrDefault(history, LogPosition.ZERO))) {
+      return false;
+    }
+    damaged = false;
+    intactLineage = holder.getProcess().getOpenedLineage();
+    return true;
+  }
+}

@@ -1,0 +1,7 @@
+package io.rejoindb.simulation.invariant;
+
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+
+/** One index in the log of one history. */
+record Slot(HistoryId history, LogIndex index) {}

@@ -1,0 +1,57 @@
+package io.rejoindb.simulation.run;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.fault.FaultMix;
+import io.rejoindb.simulation.host.HostSettings;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import java.util.List;
+
+/**
+ * Everything that a seed decides before its run starts.
+ *
+ * @param requestInterval the mean time between two bursts of client requests to one leader
+ */
+record RunPlan(
+    Group.Shape shape,
+    HostSettings settings,
+    FaultMix faults,
+    long requestInterval,
+    int maxPaddingByteCount) {
+  /** Groups of three reach deep states far sooner, and cost least. */
+  private static final List<Integer> GROUP_SIZES = List.of(3, 3, 3, 3, 3, 5, 5, 5, 5, 7);
+
+  private static final List<Integer> WITNESS_COUNTS = List.of(0, 0, 0, 0, 1, 1, 1, 1, 2);
+
+  static RunPlan draw(SeededRandom random) {
+    return new RunPlan(
+        new Group.Shape(random.drawElement(GROUP_SIZES), random.drawElement(WITNESS_COUNTS)),
+        drawSettings(random),
+        FaultMix.draw(random),
+        random.drawLogUniform(25 * MILLISECOND, 300 * MILLISECOND),
+        random.drawElement(List.of(0, 100, 1_500)));
+  }
+
+  private static HostSettings drawSettings(SeededRandom random) {
+    Timing timing =
+        new Timing(
+            random.drawElement(List.of(50, 100, 100)) * MILLISECOND,
+            Timing.DEFAULT.electionTimeout(),
+            Timing.DEFAULT.hedgeDelay(),
+            random.nextLong(400 * MILLISECOND, 1_000 * MILLISECOND),
+            random.nextLong(50 * MILLISECOND, 800 * MILLISECOND),
+            random.nextLong(400 * MILLISECOND, 1_500 * MILLISECOND),
+            random.nextLong(2_000 * MILLISECOND));
+    return new HostSettings(
+        timing,
+        HostSettings.createStorageOptions(random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20))),
+        random.drawLogUniform(2 * MILLISECOND, 200 * MILLISECOND),
+        random.drawLogUniform(200 * MICROSECOND, 20 * MILLISECOND),
+        random.drawElement(List.of(0.0, 0.1, 0.7)),
+        random.drawChance(0.05),
+        random.drawElement(List.of(0.0, 0.5, 1.0, 1.0)));
+  }
+}

@@ -1,0 +1,29 @@
+package io.rejoindb.simulation.run;
+
+import io.rejoindb.simulation.kernel.Counters;
+import io.rejoindb.simulation.kernel.Violation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one seed.
+ *
+ * @param failure a {@link Violation}, or an exception from the code under test
+ * @param fingerprint a last random draw, which is equal only if two runs took the same course
+ */
+public record RunResult(
+    long seed,
+    Verdict verdict,
+    @Nullable Throwable failure,
+    Counters counters,
+    long simulatedNanos,
+    long eventCount,
+    long fingerprint) {
+  /** Returns the name of the broken invariant or of the exception; empty if the run passed. */
+  public String getFailureName() {
+    return switch (failure) {
+      case null -> "";
+      case Violation violation -> violation.getInvariant();
+      default -> failure.getClass().getSimpleName();
+    };
+  }
+}

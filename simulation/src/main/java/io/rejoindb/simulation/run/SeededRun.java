@@ -1,0 +1,92 @@
+package io.rejoindb.simulation.run;
+
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.simulation.control.Convergence;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.control.InitCommand;
+import io.rejoindb.simulation.control.Workload;
+import io.rejoindb.simulation.fault.FaultInjector;
+import io.rejoindb.simulation.fault.FaultKind;
+import io.rejoindb.simulation.invariant.BeyondFaultBound;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.kernel.Violation;
+
+/** One seed: creates a group, injects the seed's faults under load, and requires convergence. */
+public final class SeededRun {
+  private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
+  private static final long OPERATOR_DELAY = 2 * SECOND;
+  private static final int MAX_FORCE_COUNT = 10;
+
+  private final Environment environment;
+  private final RunPlan plan;
+  private final Group group;
+  private final Convergence convergence;
+
+  private SeededRun(Environment environment, Checkers.Scope scope) {
+    this.environment = environment;
+    this.plan = RunPlan.draw(environment.random());
+    this.group = Group.create(environment, plan.shape(), plan.settings(), scope);
+    this.convergence = new Convergence(group);
+  }
+
+  public static RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
+    Environment environment = Environment.create(seed, output);
+    Verdict verdict;
+    Throwable failure = null;
+    try {
+      verdict = new SeededRun(environment, scope).execute();
+    } catch (BeyondFaultBound beyond) {
+      environment.trace().recordDecision("bound", beyond::getMessage);
+      verdict = Verdict.BEYOND_FAULT_BOUND;
+    } catch (Violation | RuntimeException | StackOverflowError thrown) {
+      verdict = Verdict.FAILED;
+      failure = thrown;
+    }
+    return new RunResult(
+        seed,
+        verdict,
+        failure,
+        environment.counters(),
+        environment.loop().getTime(),
+        environment.loop().getEventCount(),
+        environment.random().nextLong());
+  }
+
+  private Verdict execute() {
+    environment.trace().recordDecision("plan", plan::toString);
+    group
+        .cluster()
+        .addObserver(
+            new Workload(group.cluster(), plan.requestInterval(), plan.maxPaddingByteCount()));
+    group.scheduler().startAll();
+    boolean faultyInit = plan.faults().strikesDuringInit();
+    InitCommand init = new InitCommand(environment, group.scheduler(), faultyInit ? 0.05 : 0);
+    init.start();
+    if (!faultyInit) {
+      convergence.requireConvergence(CONVERGENCE_TIMEOUT);
+    }
+    new FaultInjector(group, plan.faults(), init).run();
+    Verdict verdict = forceRecoveryIfRefused() ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
+    convergence.requireConvergence(CONVERGENCE_TIMEOUT);
+    if (verdict == Verdict.CONVERGED
+        && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
+      group.checkers().provenReplicas().checkAdmissions();
+    }
+    return verdict;
+  }
+
+  /** Beyond the fault bound a group may refuse for good. Returns whether the operator acted. */
+  private boolean forceRecoveryIfRefused() {
+    int forceCount = 0;
+    while (group.checkers().faultBound().isExceeded()
+        && forceCount < MAX_FORCE_COUNT
+        && !convergence.waitUntilConverged(OPERATOR_DELAY)) {
+      group.operator().forceRecover();
+      forceCount++;
+    }
+    return forceCount > 0;
+  }
+}

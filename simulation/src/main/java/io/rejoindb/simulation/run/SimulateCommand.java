@@ -1,0 +1,84 @@
+package io.rejoindb.simulation.run;
+
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Trace;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The entry point of {@code scripts/simulate}. It exits with 1 if a run fails. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    description = "Runs the consensus core and the storage under seeded faults.")
+public final class SimulateCommand implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  private CommandSpec spec;
+
+  public static void main(String[] arguments) {
+    // The storage logs each injected corruption; the trace has it where it matters.
+    System.setProperty("slf4j.internal.verbosity", "ERROR");
+    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    throw new ParameterException(spec.commandLine(), "Missing command");
+  }
+
+  @Command(name = "run", mixinStandardHelpOptions = true, description = "Runs a range of seeds.")
+  int runRange(
+      @Option(names = "--first", defaultValue = "0", description = "The first seed (default 0).")
+          long firstSeed,
+      @Option(names = "--count", defaultValue = "10000", description = "Seeds (default 10000).")
+          long seedCount,
+      @Option(names = "--threads", defaultValue = "0", description = "Default: one per core.")
+          int threadCount,
+      @Option(names = "--json", description = "Print the summary as one JSON object.")
+          boolean json) {
+    if (firstSeed < 0 || seedCount < 1 || threadCount < 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--count must be positive; --first and --threads not negative");
+    }
+    long startTime = System.nanoTime();
+    Summary summary =
+        new SeedRange(firstSeed, firstSeed + seedCount)
+            .runAll(threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors());
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startTime);
+    getOutput().println(json ? summary.formatJson(elapsed) : summary.formatText(elapsed));
+    return summary.getFailures().isEmpty() ? 0 : 1;
+  }
+
+  @Command(
+      name = "replay",
+      mixinStandardHelpOptions = true,
+      description = "Runs one seed and prints its trace.")
+  int replaySeed(
+      @Parameters(paramLabel = "SEED") long seed,
+      @Option(names = "--messages", description = "Also trace every message and request.")
+          boolean messages) {
+    RunResult result = SeededRun.run(seed, createTraceOutput(messages), Checkers.Scope.ALL);
+    if (result.failure() != null) {
+      result.failure().printStackTrace(getOutput());
+    }
+    getOutput().println("seed " + seed + ": " + result.verdict());
+    return result.failure() == null ? 0 : 1;
+  }
+
+  private Trace.Output createTraceOutput(boolean messages) {
+    return new Trace.Output(
+        messages ? Trace.Level.MESSAGES : Trace.Level.DECISIONS, getOutput()::println);
+  }
+
+  private PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs seeds and reports on them: the {@code simulate} command. */
+package io.rejoindb.simulation.run;
