@@ -46,7 +46,8 @@ public final class Convergence {
   /** Like {@link #waitUntilConverged}, but a timeout is a violation. */
   public void requireConvergence(long timeout) {
     if (!waitUntilConverged(timeout)) {
-      throw Violation.createFor(this, "not reached in " + timeout / MILLISECOND + " ms" + describe());
+      throw Violation.createFor(
+          this, "not reached in " + timeout / MILLISECOND + " ms" + describe());
     }
   }
 

@@ -92,10 +92,9 @@ public final class Operator {
 
   private static void sendRequest(
       CoreHost core, String command, Function<Replica, RequestResult> request) {
-    core.deliver(
-        replica -> {
-          RequestResult result = request.apply(replica);
-          core.recordDecision(() -> command + ": " + result);
-        });
+    core.deliver(replica -> {
+      RequestResult result = request.apply(replica);
+      core.recordDecision(() -> command + ": " + result);
+    });
   }
 }

@@ -48,14 +48,13 @@ final class DirectoryInode implements Inode {
 
   /** Adds the non-empty files under this directory to {@code files}, by path. */
   void collectFiles(String prefix, Map<String, FileInode> files) {
-    entries.forEach(
-        (name, inode) -> {
-          switch (inode) {
-            case DirectoryInode directory -> directory.collectFiles(prefix + name + "/", files);
-            case FileInode file when file.getLength() > 0 -> files.put(prefix + name, file);
-            case FileInode _ -> {}
-          }
-        });
+    entries.forEach((name, inode) -> {
+      switch (inode) {
+        case DirectoryInode directory -> directory.collectFiles(prefix + name + "/", files);
+        case FileInode file when file.getLength() > 0 -> files.put(prefix + name, file);
+        case FileInode _ -> {}
+      }
+    });
   }
 
   @Override

@@ -40,7 +40,9 @@ final class NetworkFaults {
   void cutOneWay(ReplicaProcess process) {
     List<Address> side = List.of(process.getAddress());
     List<Address> others = SimulatedNetwork.listOtherAddresses(side);
-    cut(random.nextBoolean() ? new Cut(side, others) : new Cut(others, side), context.drawDuration());
+    cut(
+        random.nextBoolean() ? new Cut(side, others) : new Cut(others, side),
+        context.drawDuration());
   }
 
   void cutLink(ReplicaProcess first, ReplicaProcess second) {
@@ -93,7 +95,12 @@ final class NetworkFaults {
         .trace()
         .recordDecision(
             "network",
-            () -> action + " " + listProcesses(cut.sources) + " -> " + listProcesses(cut.destinations));
+            () ->
+                action
+                    + " "
+                    + listProcesses(cut.sources)
+                    + " -> "
+                    + listProcesses(cut.destinations));
   }
 
   private List<ReplicaProcess> listProcesses(List<Address> addresses) {

@@ -107,11 +107,10 @@ public final class Cluster {
   public ClientRequest submitRead(CoreHost core, ServingSession session) {
     ClientRequest read = new ClientRequest(this, core, session, ++requestCount);
     environment.trace().recordMessage(core, () -> read + ": read");
-    core.deliver(
-        replica -> {
-          notifyObservers(observer -> observer.onReadStarted(core, read));
-          replica.confirmRead(session, read);
-        });
+    core.deliver(replica -> {
+      notifyObservers(observer -> observer.onReadStarted(core, read));
+      replica.confirmRead(session, read);
+    });
     return read;
   }
 

@@ -44,7 +44,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private final Endpoint endpoint;
   private final SimulatedStorage storage;
   private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
-    private @Nullable Replica replica;
+  private @Nullable Replica replica;
   private @Nullable ServingSession session;
   private long deadline;
   private long timerTime = NOT_SCHEDULED;
@@ -69,7 +69,8 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     LogSummary log = storage.getAccess().getLogSummary();
     Ports ports = new Ports(this, storage, this, this, random.fork());
     replica =
-        new Replica(identity, state, log, cluster.getSettings().timing(), ports, process.readClock());
+        new Replica(
+            identity, state, log, cluster.getSettings().timing(), ports, process.readClock());
     runPass();
   }
 

@@ -133,7 +133,8 @@ final class CoreLauncher {
     core.start();
   }
 
-  private CoreHost createCore(MemberName name, MemberKind kind, VolumeUse use, VolumeAccess access) {
+  private CoreHost createCore(
+      MemberName name, MemberKind kind, VolumeUse use, VolumeAccess access) {
     Peer self = new Peer(name, ProcessId.draw(environment.random()));
     ReplicaIdentity identity =
         new ReplicaIdentity(VolumeAccess.GROUP, self, kind, use, process.getAddress());

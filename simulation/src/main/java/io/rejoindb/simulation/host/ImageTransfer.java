@@ -41,12 +41,11 @@ final class ImageTransfer {
   }
 
   void start(Peer peer, boolean includeLog) {
-    submitStep(
-        () -> {
-          source = RemoteImage.export(cluster, receiver, peer, includeLog);
-          staging = volume.beginImport(source);
-          submitStep(this::copyNext);
-        });
+    submitStep(() -> {
+      source = RemoteImage.export(cluster, receiver, peer, includeLog);
+      staging = volume.beginImport(source);
+      submitStep(this::copyNext);
+    });
   }
 
   void cancel() {
@@ -70,16 +69,15 @@ final class ImageTransfer {
   }
 
   private void submitStep(DiskAction step) {
-    queue.submit(
-        () -> {
-          try {
-            if (!cancelled) {
-              step.run();
-            }
-          } catch (ImageUnavailableException | DiskFullException failure) {
-            reportFailure(failure);
-          }
-        });
+    queue.submit(() -> {
+      try {
+        if (!cancelled) {
+          step.run();
+        }
+      } catch (ImageUnavailableException | DiskFullException failure) {
+        reportFailure(failure);
+      }
+    });
   }
 
   private void reportFailure(IOException failure) {

@@ -13,7 +13,8 @@ final class MessageFormatter {
   static String format(Cluster cluster, Peer recipient, Envelope envelope) {
     CoreHost core = cluster.findCore(recipient);
     return "-> %s term=%s %s"
-        .formatted(core == null ? recipient : core, envelope.term(), formatBody(envelope.message()));
+        .formatted(
+            core == null ? recipient : core, envelope.term(), formatBody(envelope.message()));
   }
 
   private static String formatBody(Message message) {

@@ -115,7 +115,9 @@ public final class ReplicaProcess {
     schedule(0, () -> listCores().forEach(CoreHost::runPass));
   }
 
-  /** Hides {@code duration} of the current pause from the process's clock, as a suspended VM does. */
+  /**
+   * Hides {@code duration} of the current pause from the process's clock, as a suspended VM does.
+   */
   public void hidePause(long duration) {
     if (paused) {
       clockOffset -= duration;

@@ -92,44 +92,41 @@ public final class SimulatedStorage implements ReplicaStorage {
   @Override
   public void saveState(DurableState state, Runnable onDurable) {
     history = state.history();
-    writes.submit(
-        () -> {
-          access.saveState(state);
-          durableState = state;
-          cluster.notifyObservers(observer -> observer.onStateDurable(core, state));
-          if (state.witnessRecord() != null) {
-            reportMemberships(List.of(state.witnessRecord().membership()));
-          }
-          core.deliver(_ -> onDurable.run());
-        });
+    writes.submit(() -> {
+      access.saveState(state);
+      durableState = state;
+      cluster.notifyObservers(observer -> observer.onStateDurable(core, state));
+      if (state.witnessRecord() != null) {
+        reportMemberships(List.of(state.witnessRecord().membership()));
+      }
+      core.deliver(_ -> onDurable.run());
+    });
   }
 
   @Override
   public void appendEntries(List<LogEntry> entries, Runnable onDurable) {
     HistoryId historyId = getHistoryId();
     cluster.notifyObservers(observer -> observer.onEntriesAppended(core, historyId, entries));
-    writes.submit(
-        () -> {
-          getVolume().appendEntries(entries);
-          durableIndex = entries.getLast().index();
-          reportMemberships(entries);
-          if (getVolume().isMaintenanceDue() && background.isEmpty()) {
-            background.submit(this::runMaintenance);
-          }
-          core.deliver(_ -> onDurable.run());
-        });
+    writes.submit(() -> {
+      getVolume().appendEntries(entries);
+      durableIndex = entries.getLast().index();
+      reportMemberships(entries);
+      if (getVolume().isMaintenanceDue() && background.isEmpty()) {
+        background.submit(this::runMaintenance);
+      }
+      core.deliver(_ -> onDurable.run());
+    });
   }
 
   @Override
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     int limit = cluster.getEnvironment().random().nextBoolean() ? maxByteCount : 1_024;
-    background.submit(
-        () -> {
-          List<LogEntry> entries =
-              getVolume().readEntries(firstIndex, lastIndex, Math.min(limit, maxByteCount));
-          core.deliver(_ -> onRead.accept(entries));
-        });
+    background.submit(() -> {
+      List<LogEntry> entries =
+          getVolume().readEntries(firstIndex, lastIndex, Math.min(limit, maxByteCount));
+      core.deliver(_ -> onRead.accept(entries));
+    });
   }
 
   @Override
@@ -137,12 +134,11 @@ public final class SimulatedStorage implements ReplicaStorage {
     History appliedHistory = requireNonNull(history);
     cluster.notifyObservers(
         observer -> observer.onEntriesCommitted(core, appliedHistory.id(), entries));
-    applies.submit(
-        () -> {
-          getVolume().applyEntries(entries);
-          reportStore(appliedHistory);
-          core.deliver(_ -> onApplied.run());
-        });
+    applies.submit(() -> {
+      getVolume().applyEntries(entries);
+      reportStore(appliedHistory);
+      core.deliver(_ -> onApplied.run());
+    });
   }
 
   @Override
@@ -171,23 +167,22 @@ public final class SimulatedStorage implements ReplicaStorage {
   @Override
   public void installImage(Runnable onDurable) {
     History installedHistory = history;
-    writes.submit(
-        () -> {
-          applies.runAll();
-          if (core.isClosed()) {
-            return;
-          }
-          installing = true;
-          getVolume().installImage();
-          installing = false;
-          LogSummary log = getVolume().getLogSummary();
-          durableIndex = log.lastIndex();
-          base = log.base();
-          reportMemberships(log.memberships());
-          reportStore(installedHistory);
-          background.submit(this::runMaintenance);
-          core.deliver(_ -> onDurable.run());
-        });
+    writes.submit(() -> {
+      applies.runAll();
+      if (core.isClosed()) {
+        return;
+      }
+      installing = true;
+      getVolume().installImage();
+      installing = false;
+      LogSummary log = getVolume().getLogSummary();
+      durableIndex = log.lastIndex();
+      base = log.base();
+      reportMemberships(log.memberships());
+      reportStore(installedHistory);
+      background.submit(this::runMaintenance);
+      core.deliver(_ -> onDurable.run());
+    });
   }
 
   void cancelTransfer() {

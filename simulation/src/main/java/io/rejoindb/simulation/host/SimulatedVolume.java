@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A device with its lock, and with what the simulator knows of its past. */
 public final class SimulatedVolume {
-  /** The contents of a volume as only its own processes change them. Corruption, and setting the data aside, end a lineage. */
+  /**
+   * The contents of a volume as only its own processes change them. Corruption, and setting the
+   * data aside, end a lineage.
+   */
   public record Lineage(SimulatedVolume volume, int revision) {}
 
   private final int number;

@@ -27,7 +27,8 @@ public final class AcknowledgedWritesSurvive implements Observer {
     Long committedId = committedIds.putIfAbsent(slot, write.getId());
     if (committedId != null && committedId != write.getId()) {
       throw Violation.createFor(
-          this, core + " acknowledges " + write + " at " + position + ", which holds another entry");
+          this,
+          core + " acknowledges " + write + " at " + position + ", which holds another entry");
     }
     acknowledgedIds.put(slot, write.getId());
     lastAcknowledged.merge(
@@ -43,7 +44,8 @@ public final class AcknowledgedWritesSurvive implements Observer {
       Long acknowledgedId = acknowledgedIds.get(slot);
       if (acknowledgedId != null && acknowledgedId != writeId) {
         throw Violation.createFor(
-            this, core + " commits " + entry + " in place of acknowledged request " + acknowledgedId);
+            this,
+            core + " commits " + entry + " in place of acknowledged request " + acknowledgedId);
       }
     }
   }

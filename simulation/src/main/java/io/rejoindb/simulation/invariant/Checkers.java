@@ -23,7 +23,11 @@ public record Checkers(
     CommittedLog committedLog = new CommittedLog();
     FaultBound faultBound =
         new FaultBound(
-            cluster.getEnvironment().trace(), generations, committedLog, dataSeatCount, witnessCount);
+            cluster.getEnvironment().trace(),
+            generations,
+            committedLog,
+            dataSeatCount,
+            witnessCount);
     OnlyProvenReplicasCount provenReplicas = new OnlyProvenReplicasCount(generations);
     cluster.addObserver(generations);
     cluster.addObserver(new AcknowledgedWritesSurvive());

@@ -68,12 +68,11 @@ public final class OnlyProvenReplicasCount implements Observer, CommittedLog.Lis
 
   /** Checks the admissions. Call it once the initial history has applied all that it committed. */
   public void checkAdmissions() {
-    countedIds.forEach(
-        (id, core) -> {
-          if (!committedIds.contains(id)) {
-            throw Violation.createFor(this, core + " counted as " + id + ", which never committed");
-          }
-        });
+    countedIds.forEach((id, core) -> {
+      if (!committedIds.contains(id)) {
+        throw Violation.createFor(this, core + " counted as " + id + ", which never committed");
+      }
+    });
   }
 
   private void checkProven(CoreHost core, GenerationId id, String action) {

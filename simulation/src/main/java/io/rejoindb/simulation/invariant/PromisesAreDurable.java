@@ -28,7 +28,8 @@ public final class PromisesAreDurable implements Observer {
       case Message.Promise promise ->
           !envelope.term().isAfter(state.term())
               && state.generations().contains(promise.report().generation());
-      case Message.AppendResponse response -> getDurableIndex(core).isAtLeast(response.matchIndex());
+      case Message.AppendResponse response ->
+          getDurableIndex(core).isAtLeast(response.matchIndex());
       default -> true;
     };
   }

@@ -11,7 +11,8 @@ public final class RefusedVolumesAreUnchanged implements Observer {
   public void onVolumeModified(ReplicaProcess process) {
     Member owner = process.getVolume().getOwner();
     if (process.hasRefusedVolume() || (owner != null && !owner.equals(process.getMember()))) {
-      throw Violation.createFor(this, process + " modifies " + process.getVolume() + " of " + owner);
+      throw Violation.createFor(
+          this, process + " modifies " + process.getVolume() + " of " + owner);
     }
   }
 }

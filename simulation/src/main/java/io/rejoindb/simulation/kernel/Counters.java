@@ -1,12 +1,11 @@
 package io.rejoindb.simulation.kernel;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
 /** Counts how often a run reached each path, fault or decision, keyed by enum constant. */
 public final class Counters {
-  private final Map<Enum<?>, long[]> counts = new IdentityHashMap<>();
+  private final IdentityHashMap<Enum<?>, long[]> counts = new IdentityHashMap<>();
 
   public void increment(Enum<?> key) {
     counts.computeIfAbsent(key, _ -> new long[1])[0]++;

@@ -39,7 +39,9 @@ public final class Trace {
   private void write(Level level, Object actor, Supplier<String> text) {
     if (output.level().compareTo(level) >= 0) {
       double seconds = (double) loop.getTime() / EventLoop.SECOND;
-      output.sink().accept(String.format(Locale.ROOT, "%11.6f %-9s %s", seconds, actor, text.get()));
+      output
+          .sink()
+          .accept(String.format(Locale.ROOT, "%11.6f %-9s %s", seconds, actor, text.get()));
     }
   }
 }

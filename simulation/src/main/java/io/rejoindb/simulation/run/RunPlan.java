@@ -47,7 +47,8 @@ record RunPlan(
             random.nextLong(2_000 * MILLISECOND));
     return new HostSettings(
         timing,
-        HostSettings.createStorageOptions(random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20))),
+        HostSettings.createStorageOptions(
+            random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20))),
         random.drawLogUniform(2 * MILLISECOND, 200 * MILLISECOND),
         random.drawLogUniform(200 * MICROSECOND, 20 * MILLISECOND),
         random.drawElement(List.of(0.0, 0.1, 0.7)),

@@ -59,13 +59,13 @@ public final class Summary {
   }
 
   String formatText(Duration elapsed) {
-    StringBuilder text = new StringBuilder("%-44s %14s %12s%n".formatted("", "occurrences", "seeds"));
+    StringBuilder text =
+        new StringBuilder("%-44s %14s %12s%n".formatted("", "occurrences", "seeds"));
     sortTallies()
-        .forEach(
-            (name, tally) ->
-                text.append(
-                    "%-44s %14d %12d%n"
-                        .formatted(name, tally.occurrenceCount.sum(), tally.seedCount.sum())));
+        .forEach((name, tally) ->
+            text.append(
+                "%-44s %14d %12d%n"
+                    .formatted(name, tally.occurrenceCount.sum(), tally.seedCount.sum())));
     failures.entrySet().stream()
         .limit(MAX_PRINTED_FAILURE_COUNT)
         .forEach(entry -> text.append("seed %d: %s%n".formatted(entry.getKey(), entry.getValue())));
@@ -87,13 +87,12 @@ public final class Summary {
             .collect(joining(","));
     String countList =
         sortTallies().entrySet().stream()
-            .map(
-                entry ->
-                    "\"%s\":{\"occurrence_count\":%d,\"seed_count\":%d}"
-                        .formatted(
-                            entry.getKey(),
-                            entry.getValue().occurrenceCount.sum(),
-                            entry.getValue().seedCount.sum()))
+            .map(entry ->
+                "\"%s\":{\"occurrence_count\":%d,\"seed_count\":%d}"
+                    .formatted(
+                        entry.getKey(),
+                        entry.getValue().occurrenceCount.sum(),
+                        entry.getValue().seedCount.sum()))
             .collect(joining(","));
     return String.format(
         Locale.ROOT,
