@@ -159,14 +159,17 @@ final class Leader {
     return hasCommitted() && log.getCommitIndex().isAtLeast(index);
   }
 
-  /** A witness is sent no position while placeholders leave too few data voters to hold one. */
+  /**
+   * A witness is sent only positions that a majority of the data seats holds, so it may never get a
+   * membership whose majority includes a placeholder. Its answer in this term stands in for that.
+   */
   private boolean isWitnessBehindPlaceholder(Seat seat) {
-    Membership membership = followers.getMembership();
     return seat.isWitness()
         && followers.isResponsive(seat)
-        && membership.countSeats(Seat::isPlaceholder) > 0
-        && membership.countSeats(other -> !other.isWitness() && other.isVoter() && !other.vacant())
-            < Quorum.getDataMajority(membership);
+        && followers
+                .getMembership()
+                .countSeats(other -> other.isPlaceholder() && !other.isWitness())
+            > 0;
   }
 
   private boolean isRecoveryUncommitted() {

@@ -19,18 +19,23 @@ import java.util.function.Function;
 final class RecoveryMembership {
   private final Evidence evidence;
   private final Set<MemberName> placeholders = new HashSet<>();
+  private final Set<MemberName> retainedWitnesses = new HashSet<>();
   private final int voterShortfall;
 
   RecoveryMembership(Evidence evidence) {
     this.evidence = evidence;
     int shortfall = -Quorum.countSpareVoters(evidence.getMembership(), evidence::hasMatchingVolume);
-    // Seats without a usable process go first, so that the usable ones become learners at once.
+    // Seats without a usable process go before usable ones, which then become learners at once.
     evidence.getMembership().seats().stream()
         .filter(this::isDemoted)
-        .sorted(Comparator.comparing(evidence::hasUsableVolume).thenComparing(Seat::isWitness))
+        .sorted(
+            Comparator.comparing((Seat seat) -> !isRetainableWitness(seat))
+                .thenComparing(evidence::hasUsableVolume)
+                .thenComparing(Seat::isWitness))
         .limit(Math.max(0, shortfall))
-        .forEach(seat -> placeholders.add(seat.name()));
-    voterShortfall = shortfall - placeholders.size();
+        .forEach(seat ->
+            (isRetainableWitness(seat) ? retainedWitnesses : placeholders).add(seat.name()));
+    voterShortfall = shortfall - placeholders.size() - retainedWitnesses.size();
   }
 
   /** Returns whether M can be acknowledged, and the entry after it can commit on a real quorum. */
@@ -78,7 +83,20 @@ final class RecoveryMembership {
         || (seat.isWitness() && evidence.listMissingMembers().isEmpty());
   }
 
+  /**
+   * Returns whether a witness on a non-matching volume may stay a voter instead of becoming a
+   * placeholder. With every data member accounted for, its old position adds nothing to M's log.
+   */
+  private boolean isRetainableWitness(Seat seat) {
+    return seat.isWitness()
+        && evidence.hasUsableVolume(seat)
+        && evidence.listMissingMembers().isEmpty();
+  }
+
   private Seat createSeat(Seat seat, Function<Peer, GenerationId> getNewGeneration) {
+    if (retainedWitnesses.contains(seat.name())) {
+      return admitReporter(evidence, seat, Role.VOTER, getNewGeneration);
+    }
     if (placeholders.contains(seat.name())) {
       return seat.vacate();
     }
