@@ -104,7 +104,9 @@ public final class GroupBootstrap {
     if (!inactive.isEmpty()) {
       return new Step.Activate(plan.historyId(), inactive);
     }
-    if (members.stream().anyMatch(name -> isActive(reports.get(name)))) {
+    // A volume that holds only the plan needs an active peer, and a minority of those may be lost.
+    long activeCount = members.stream().filter(name -> isActive(reports.get(name))).count();
+    if (activeCount > members.size() / 2 || (activeCount > 0 && unusable.isEmpty())) {
       return new Step.Done();
     }
     return unusable.isEmpty()
