@@ -46,9 +46,13 @@ public final class Convergence {
   /** Like {@link #waitUntilConverged}, but a timeout is a violation. */
   public void requireConvergence(long timeout) {
     if (!waitUntilConverged(timeout)) {
-      throw Violation.createFor(
-          this, "not reached in " + timeout / MILLISECOND + " ms" + describe());
+      throw createViolation();
     }
+  }
+
+  /** Returns a violation that shows the state of every process. */
+  public Violation createViolation() {
+    return Violation.createFor(this, "not reached in time" + describe());
   }
 
   private boolean hasAllVoters(CoreHost leader) {

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.FaultBound;
 import java.util.Comparator;
 import java.util.List;
@@ -56,7 +57,7 @@ public final class Operator {
     }
   }
 
-  /** Offers {@code force-recover} to every data member that has the most up-to-date log. */
+  /** Sends {@code force-recover} to the data member with the most up-to-date log. */
   public void forceRecover() {
     findMostUpToDateCore()
         .ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
@@ -83,8 +84,9 @@ public final class Operator {
 
   private Optional<CoreHost> findMostUpToDateCore() {
     List<CoreHost> cores =
-        scheduler.listDataMembers().stream()
-            .map(scheduler::findResponsiveCore)
+        cluster.listProcesses().stream()
+            .filter(process -> !process.isPaused() && !process.getMember().isWitness())
+            .map(ReplicaProcess::getCore)
             .filter(Objects::nonNull)
             .toList();
     return cores.stream().max(Comparator.comparing(core -> core.getStatus().report(), LOG_ORDER));

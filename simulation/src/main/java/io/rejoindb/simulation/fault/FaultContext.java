@@ -11,10 +11,13 @@ import java.util.List;
 
 /** What all faults of a run share: the group, the mix, and the means to end each fault. */
 final class FaultContext {
+  private record Undo(long number, Runnable action) {}
+
   private final Group group;
   private final FaultMix mix;
   private final SeededRandom random;
-  private final List<Runnable> pendingUndos = new ArrayList<>();
+  private final List<Undo> pendingUndos = new ArrayList<>();
+  private long undoCount;
   private boolean active = true;
 
   FaultContext(Group group, FaultMix mix) {
@@ -80,7 +83,7 @@ final class FaultContext {
 
   /** Runs {@code undo} after {@code delay}, or when the faults stop if that is earlier. */
   void scheduleUndo(long delay, Runnable undo) {
-    Runnable registered = undo::run;
+    Undo registered = new Undo(++undoCount, undo);
     pendingUndos.add(registered);
     group
         .environment()
@@ -98,7 +101,7 @@ final class FaultContext {
   void deactivate() {
     active = false;
     while (!pendingUndos.isEmpty()) {
-      pendingUndos.removeFirst().run();
+      pendingUndos.removeFirst().action().run();
     }
   }
 }

@@ -79,6 +79,11 @@ final class OperatorFaults implements CommittedLog.Listener {
     }
   }
 
+  /** Starts both members of each replacement, since an uncommitted entry may name either. */
+  void startCandidates() {
+    candidates.forEach(supervisor::ensureRunning);
+  }
+
   /** The scheduler runs the members that the committed membership names. */
   @Override
   public void onMembershipCommitted(CommittedLog.Change change) {

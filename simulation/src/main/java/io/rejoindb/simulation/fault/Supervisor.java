@@ -64,6 +64,13 @@ final class Supervisor implements Observer {
   }
 
   @Override
+  public void onVolumeLocked(ReplicaProcess process) {
+    if (!context.isActive()) {
+      context.scheduleUndo(0, this::removeLockWaiters);
+    }
+  }
+
+  @Override
   public void onCoreStarted(CoreHost core) {
     if (core.getIdentity().volumeUse() != VolumeUse.REFUSED) {
       return;
@@ -87,7 +94,7 @@ final class Supervisor implements Observer {
   }
 
   void ensureRunning(Member member) {
-    if (!scheduler.isMember(member)
+    if ((context.isActive() && !scheduler.isMember(member))
         || suspendedMembers.contains(member)
         || scheduler.getProcess(member).isRunning()) {
       return;
@@ -107,7 +114,7 @@ final class Supervisor implements Observer {
   SimulatedVolume chooseVolume(Member member) {
     SimulatedVolume intact = faultBound.findIntactVolume(member);
     SimulatedVolume last = scheduler.getProcess(member).getVolume();
-    if (intact != null && !faultBound.isDamaged(member)) {
+    if (intact != null && !faultBound.isDamaged(member) && isOwnOrEmpty(intact, member)) {
       return intact;
     }
     if (isUsable(last, member)) {
@@ -118,9 +125,13 @@ final class Supervisor implements Observer {
         : cluster.createVolume();
   }
 
+  private static boolean isOwnOrEmpty(SimulatedVolume volume, Member member) {
+    return volume.getOwner() == null || member.equals(volume.getOwner());
+  }
+
   private boolean isUsable(SimulatedVolume volume, Member member) {
     ReplicaProcess lastProcess = scheduler.getProcess(member);
-    return (volume.getOwner() == null || member.equals(volume.getOwner()))
+    return isOwnOrEmpty(volume, member)
         && !refusedByOwner.contains(volume)
         && !(lastProcess.getVolume() == volume && lastProcess.hasRefusedVolume());
   }

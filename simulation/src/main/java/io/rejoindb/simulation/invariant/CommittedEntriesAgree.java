@@ -17,7 +17,7 @@ public final class CommittedEntriesAgree implements Observer {
   public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> entries) {
     for (LogEntry entry : entries) {
       LogEntry known = committedEntries.putIfAbsent(new Slot(history, entry.index()), entry);
-      if (known != null && known != entry && !known.equals(entry)) {
+      if (known != null && !known.equals(entry)) {
         throw Violation.createFor(this, core + " commits " + entry + " in place of " + known);
       }
     }

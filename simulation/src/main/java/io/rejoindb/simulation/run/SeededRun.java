@@ -8,6 +8,7 @@ import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.control.Workload;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
+import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.BeyondFaultBound;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -18,7 +19,6 @@ import io.rejoindb.simulation.kernel.Violation;
 public final class SeededRun {
   private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final long OPERATOR_DELAY = 2 * SECOND;
-  private static final int MAX_FORCE_COUNT = 10;
 
   private final Environment environment;
   private final RunPlan plan;
@@ -69,8 +69,7 @@ public final class SeededRun {
       convergence.requireConvergence(CONVERGENCE_TIMEOUT);
     }
     new FaultInjector(group, plan.faults(), init).run();
-    Verdict verdict = forceRecoveryIfRefused() ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
-    convergence.requireConvergence(CONVERGENCE_TIMEOUT);
+    Verdict verdict = waitForConvergence();
     if (verdict == Verdict.CONVERGED
         && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
       group.checkers().provenReplicas().checkAdmissions();
@@ -78,15 +77,29 @@ public final class SeededRun {
     return verdict;
   }
 
-  /** Beyond the fault bound a group may refuse for good. Returns whether the operator acted. */
-  private boolean forceRecoveryIfRefused() {
-    int forceCount = 0;
-    while (group.checkers().faultBound().isExceeded()
-        && forceCount < MAX_FORCE_COUNT
-        && !convergence.waitUntilConverged(OPERATOR_DELAY)) {
-      group.operator().forceRecover();
-      forceCount++;
+  /** The operator acts only beyond the fault bound, where a group may refuse for good. */
+  private Verdict waitForConvergence() {
+    Verdict verdict = Verdict.CONVERGED;
+    long deadline = environment.loop().getTime() + CONVERGENCE_TIMEOUT;
+    while (!convergence.waitUntilConverged(OPERATOR_DELAY)) {
+      if (environment.loop().getTime() > deadline) {
+        throw convergence.createViolation();
+      }
+      if (group.checkers().faultBound().isExceeded()) {
+        if (!isAnyLogLeft()) {
+          return Verdict.ALL_LOGS_LOST;
+        }
+        group.operator().forceRecover();
+        verdict = Verdict.CONVERGED_AFTER_FORCE;
+      }
     }
-    return forceCount > 0;
+    return verdict;
+  }
+
+  private boolean isAnyLogLeft() {
+    return group.cluster().listProcesses().stream()
+        .filter(process -> !process.getMember().isWitness())
+        .map(ReplicaProcess::getCore)
+        .anyMatch(core -> core == null || core.getStatus().membership() != null);
   }
 }
