@@ -9,6 +9,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
@@ -18,7 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +115,24 @@ public final class AdminClient {
   /** Sends {@code action} to the process that gave {@code target}, which must have an address. */
   public RequestResult send(Observation target, GroupId group, AdminAction action) {
     return gateway.send(target.name(), requireNonNull(target.address()), group, action);
+  }
+
+  /** Returns whether all of {@code names}, replicas or witnesses, can be stopped at once. */
+  public StopSafety checkSafeToStop(Set<MemberName> names) {
+    return StopSafety.evaluateGroups(observeGroups(getGroupsOf(names)), names);
+  }
+
+  /** Returns the groups of data members and witnesses, or throws {@link AdminException}. */
+  public List<GroupId> getGroupsOf(Collection<MemberName> names) {
+    ClusterLayout layout = config.getLayout();
+    return names.stream()
+        .flatMap(name ->
+            layout.isWitness(name)
+                ? layout.getGroupsOf(name).stream()
+                : Stream.of(getGroupOf(name)))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns the group of a data member, or throws {@link AdminException}. */

@@ -19,7 +19,12 @@ public final class Parallel {
 
   /** Returns the result of {@code function} for each input, in order. */
   public static <T, R> List<R> map(Collection<T> inputs, Function<T, R> function) {
-    Semaphore permits = new Semaphore(MAX_CONCURRENCY);
+    return map(inputs, MAX_CONCURRENCY, function);
+  }
+
+  /** Like {@link #map(Collection, Function)}, with at most {@code concurrency} calls at once. */
+  public static <T, R> List<R> map(Collection<T> inputs, int concurrency, Function<T, R> function) {
+    Semaphore permits = new Semaphore(concurrency);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<R>> results = new ArrayList<>();
       for (T input : inputs) {

@@ -39,6 +39,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       DeclareLostCommand.class,
       ForceRecoverCommand.class,
+      SafeToStopCommand.class,
+      RollingRestartCommand.class,
+      MoveLeaderCommand.class,
+      ReplaceMemberCommand.class,
+      DrainCommand.class,
+      PlacementCommand.class,
+      DashboardCommand.class,
     })
 public final class RootCommand {
   @Option(

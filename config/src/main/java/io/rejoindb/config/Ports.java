@@ -37,4 +37,14 @@ public final class Ports {
     }
     return new Address(matcher.group(1) != null ? matcher.group(1) : matcher.group(2), port);
   }
+
+  /** Parses the host of an address: a name, an IPv4 address or a bracketed IPv6 address. */
+  public static String parseHost(String text) {
+    try {
+      return parseAddress(text.strip() + ":" + DEFAULT_BASE_PORT).host();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "expected a host without a port, but got \"" + text + "\"", e);
+    }
+  }
 }

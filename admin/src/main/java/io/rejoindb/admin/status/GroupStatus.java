@@ -36,6 +36,10 @@ public record GroupStatus(
     String slots,
     LogIndex commitIndex,
     List<MemberStatus> members) {
+  public boolean isProvenVoter(MemberName name) {
+    return findMember(name).filter(member -> member.state().isProvenVoter()).isPresent();
+  }
+
   public Optional<MemberStatus> findMember(MemberName name) {
     return members.stream().filter(member -> member.name().equals(name)).findFirst();
   }

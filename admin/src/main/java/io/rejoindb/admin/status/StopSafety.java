@@ -10,11 +10,13 @@ import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
- * Whether a group keeps its quorum without a member. The {@code safe-to-stop} command, its HTTP
- * probe and {@code rolling-restart} all take the answer from the leader's status, through here.
+ * Whether a group keeps its quorum and a spare voter without a member. The {@code safe-to-stop}
+ * command, its HTTP probe and {@code rolling-restart} all take the answer from the leader's status,
+ * through here.
  */
 public record StopSafety(boolean safe, String reason) {
   public static StopSafety ofUnavailableGroup(GroupId group) {
@@ -26,12 +28,38 @@ public record StopSafety(boolean safe, String reason) {
     if (!leader.serving()) {
       return ofUnavailableGroup(group);
     }
-    int spareCount = countSpareVoters(leader, names);
-    return spareCount >= 0
-        ? new StopSafety(
-            true, "group " + group + " keeps its quorum, with " + spareCount + " to spare")
-        : new StopSafety(
-            false, "group " + group + " would be " + -spareCount + " short of its quorum");
+    int presentCount = countSpareVoters(leader, Set.of());
+    int remainingCount = countSpareVoters(leader, names);
+    // A group of three never has two spare voters, so it may use its only one.
+    int dataMajority = Quorum.getDataMajority(requireNonNull(leader.membership()).membership());
+    int reserveCount = Math.min(1, dataMajority - 2);
+    if (remainingCount < 0) {
+      return new StopSafety(false, "group " + group + " would lose its quorum");
+    }
+    if (remainingCount < reserveCount && remainingCount < presentCount) {
+      return new StopSafety(false, "group " + group + " would lose its last spare voter");
+    }
+    return new StopSafety(
+        true, "group " + group + " keeps " + StatusText.formatCount(remainingCount, "spare voter"));
+  }
+
+  /** Returns the first unsafe result of {@code views} for stopping all of {@code names}, if any. */
+  public static StopSafety evaluateGroups(List<GroupView> views, Set<MemberName> names) {
+    List<StopSafety> results =
+        views.stream()
+            .map(view ->
+                view.findLeader()
+                    .map(leader -> evaluate(view.group(), leader.core(), names))
+                    .orElseGet(() -> ofUnavailableGroup(view.group())))
+            .toList();
+    return results.stream()
+        .filter(result -> !result.safe())
+        .findFirst()
+        .orElseGet(() ->
+            results.size() == 1
+                ? results.getFirst()
+                : new StopSafety(
+                    true, "each of " + results.size() + " groups keeps enough voters"));
   }
 
   /** Returns the leader's responsive voters, apart from {@code excluded}, less the quorum size. */

@@ -1,0 +1,80 @@
+package io.rejoindb.admin.operation;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.VolumeUse;
+import java.util.List;
+import java.util.Set;
+
+/** {@code replace-member}: gives a data member's seat to a running process with another name. */
+public final class MemberReplacer {
+  private final AdminClient client;
+
+  public MemberReplacer(AdminClient client) {
+    this.client = client;
+  }
+
+  /** Replaces {@code oldName} by {@code newName}, and waits until that is a proven voter. */
+  public void replaceMember(MemberName oldName, MemberName newName, Poller poller) {
+    GroupId group = client.getGroupOf(oldName);
+    if (oldName.equals(newName) || !group.equals(client.getGroupOf(newName))) {
+      throw new AdminException(
+          "the new name must be another name of group " + group + ", but is " + newName);
+    }
+    while (true) {
+      GroupView view = client.observeGroup(group);
+      GroupStatus status = GroupAnalysis.analyze(view);
+      boolean hasOldSeat = status.findMember(oldName).isPresent();
+      boolean hasNewSeat = status.findMember(newName).isPresent();
+      if (!status.available()) {
+        poller.waitFor("a leader. " + StatusText.formatProblem(status));
+      } else if (hasOldSeat == hasNewSeat) {
+        throw new AdminException(
+            hasNewSeat ? newName + " is a member already" : oldName + " is not a member");
+      } else if (hasOldSeat) {
+        poller.waitFor(requestReplacement(view, oldName, newName, poller));
+      } else if (status.isProvenVoter(newName)) {
+        return;
+      } else {
+        poller.waitFor(
+            newName + " to become a voter. " + status.findMember(newName).orElseThrow().reason());
+      }
+    }
+  }
+
+  /** Takes the next step if it is safe, and returns what remains to be waited for. */
+  private String requestReplacement(
+      GroupView view, MemberName oldName, MemberName newName, Poller poller) {
+    boolean newProcessRuns =
+        view.getObservation(newName)
+            .findCore(view.group())
+            .filter(core -> core.report().volumeUse() == VolumeUse.OWN)
+            .isPresent();
+    if (!newProcessRuns) {
+      return newName + " to run on an empty volume; give it an address and start it";
+    }
+    StopSafety safety = StopSafety.evaluateGroups(List.of(view), Set.of(oldName));
+    if (!safety.safe()) {
+      return "a safe moment to remove " + oldName + ": " + safety.reason();
+    }
+    GroupView.Responder leader = view.findLeader().orElseThrow();
+    if (leader.name().equals(oldName)) {
+      new LeaderMover(client).moveLeader(view.group(), name -> !name.equals(oldName), poller);
+      return "the new leader";
+    }
+    var action = new AdminAction.ReplaceMember(oldName, newName);
+    return "the leader to replace "
+        + oldName
+        + ": "
+        + client.send(leader.observation(), view.group(), action).detail();
+  }
+}

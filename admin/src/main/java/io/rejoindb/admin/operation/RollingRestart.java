@@ -1,0 +1,141 @@
+package io.rejoindb.admin.operation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.MemberState;
+import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Restarts processes through a hook: many groups at once, one member of a group at a time, and each
+ * only when {@link StopSafety} allows it. After a failure no further restart begins.
+ */
+public final class RollingRestart {
+  /** Restarts one process, in place or elsewhere. It may return before the new process is up. */
+  @FunctionalInterface
+  public interface Hook {
+    /** Throws {@link AdminException} on failure. */
+    void restart(MemberStatus member);
+  }
+
+  /** The processes that were restarted and have rejoined, and why the others were not. */
+  public record Result(List<MemberName> restarted, List<String> failures) {}
+
+  private final AdminClient client;
+  private final Hook hook;
+  private final Duration stepTimeout;
+  private final Consumer<String> progress;
+  private final List<MemberName> restarted = new CopyOnWriteArrayList<>();
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+
+  /**
+   * Prepares one run.
+   *
+   * @param stepTimeout bounds the wait for a safe moment, and the wait for a process to rejoin
+   */
+  public RollingRestart(
+      AdminClient client, Hook hook, Duration stepTimeout, Consumer<String> progress) {
+    this.client = client;
+    this.hook = hook;
+    this.stepTimeout = stepTimeout;
+    this.progress = progress;
+  }
+
+  /** Restarts the members of {@code groups} that {@code filter} accepts, witnesses last. */
+  public Result run(List<GroupId> groups, Predicate<MemberStatus> filter, int parallelGroupCount) {
+    List<GroupStatus> statuses = client.getStatus(groups).groups();
+    Parallel.map(statuses, parallelGroupCount, group -> restartGroup(group, filter));
+    Map<MemberName, MemberStatus> witnesses = new TreeMap<>();
+    statuses.stream()
+        .flatMap(group -> group.members().stream())
+        .filter(member -> member.witness() && filter.test(member))
+        .forEach(member -> witnesses.putIfAbsent(member.name(), member));
+    restartInOrder(witnesses.values());
+    return new Result(List.copyOf(restarted), List.copyOf(failures));
+  }
+
+  /** Non-voters go first, as that costs nothing, and the leader last, so that it moves once. */
+  private boolean restartGroup(GroupStatus group, Predicate<MemberStatus> filter) {
+    return restartInOrder(
+        group.members().stream()
+            .filter(member -> !member.witness() && filter.test(member))
+            .sorted(
+                Comparator.comparing((MemberStatus member) -> member.state().isProvenVoter())
+                    .thenComparing(member -> member.state() == MemberState.LEADER))
+            .toList());
+  }
+
+  private boolean restartInOrder(Collection<MemberStatus> members) {
+    for (MemberStatus member : members) {
+      if (!failures.isEmpty()) {
+        break;
+      }
+      try {
+        restartMember(member);
+      } catch (AdminException e) {
+        failures.add(member.name() + ": " + e.getMessage());
+      }
+    }
+    return failures.isEmpty();
+  }
+
+  private void restartMember(MemberStatus member) {
+    MemberName name = member.name();
+    List<GroupId> groups = client.getGroupsOf(List.of(name));
+    List<GroupView> views = waitUntilSafe(name, groups);
+    if (!failures.isEmpty()) {
+      return;
+    }
+    Map<GroupId, Long> previousGenerations =
+        views.stream()
+            .collect(
+                Collectors.toMap(
+                    GroupView::group, view -> getGeneration(GroupAnalysis.analyze(view), name)));
+    hook.restart(member);
+    client.waitUntil(
+        groups,
+        group ->
+            group.available()
+                && group.isProvenVoter(name)
+                && getGeneration(group, name) > requireNonNull(previousGenerations.get(group.id())),
+        new Poller(stepTimeout, line -> progress.accept(name + " has not rejoined yet. " + line)));
+    restarted.add(name);
+    progress.accept("Restarted " + name + " (" + restarted.size() + " so far)");
+  }
+
+  private List<GroupView> waitUntilSafe(MemberName name, List<GroupId> groups) {
+    Poller poller = new Poller(stepTimeout, progress);
+    while (true) {
+      List<GroupView> views = client.observeGroups(groups);
+      StopSafety safety = StopSafety.evaluateGroups(views, Set.of(name));
+      if (safety.safe()) {
+        return views;
+      }
+      poller.waitFor("a safe moment to stop " + name + ": " + safety.reason());
+    }
+  }
+
+  private static long getGeneration(GroupStatus group, MemberName name) {
+    return group.findMember(name).map(MemberStatus::generation).orElse(0L);
+  }
+}

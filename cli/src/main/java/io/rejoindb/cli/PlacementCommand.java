@@ -1,0 +1,69 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.AddressFile;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.Placement;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.GroupId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb placement}. */
+@Command(
+    name = "placement",
+    description = {
+      "Spread replicas and witnesses over machines and zones, and print the address file.",
+      "Warns about groups that would not survive the loss of one machine or zone."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class PlacementCommand implements Callable<Integer> {
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster.toml.")
+  Path configFile;
+
+  @Option(
+      names = "--machines",
+      required = true,
+      paramLabel = "FILE",
+      description = "A file of HOST ZONE lines.")
+  Path machineFile;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first port on each machine (default: ${DEFAULT-VALUE}).")
+  int basePort = Ports.DEFAULT_BASE_PORT;
+
+  @Override
+  public Integer call() {
+    Placement placement =
+        Placement.compute(
+            ClusterConfig.load(configFile).getLayout(),
+            Placement.readMachines(machineFile),
+            basePort);
+    printWarning("machine", placement.machineRiskGroups());
+    printWarning("zone", placement.zoneRiskGroups());
+    report.printReport(placement, AddressFile.formatAddresses(placement.addresses()));
+    return 0;
+  }
+
+  private void printWarning(String domain, List<GroupId> groups) {
+    if (!groups.isEmpty()) {
+      report.printProgress(
+          "Warning: the loss of one "
+              + domain
+              + " can stop these groups: "
+              + StatusText.formatNames(groups));
+    }
+  }
+}

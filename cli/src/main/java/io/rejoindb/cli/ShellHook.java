@@ -1,0 +1,53 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.operation.RollingRestart;
+import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.config.Quantities;
+import io.rejoindb.consensus.model.Address;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * Runs the operator's shell command. The member is passed in the environment, never in the text.
+ */
+record ShellHook(String command, Duration timeout) implements RollingRestart.Hook {
+  static final String VARIABLES_HELP =
+      "It gets REJOINDB_MEMBER, REJOINDB_KIND (replica or witness), REJOINDB_HOST and REJOINDB_PORT in its environment.";
+
+  @Override
+  public void restart(MemberStatus member) {
+    // Standard output is for the report, so the hook's goes to standard error.
+    ProcessBuilder builder =
+        new ProcessBuilder("sh", "-c", "exec >&2 </dev/null\n" + command)
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.INHERIT);
+    Address address = member.address();
+    Map<String, String> environment = builder.environment();
+    environment.put("REJOINDB_MEMBER", member.name().value());
+    environment.put("REJOINDB_KIND", member.witness() ? "witness" : "replica");
+    environment.put("REJOINDB_HOST", address == null ? "" : address.host());
+    environment.put("REJOINDB_PORT", address == null ? "" : Integer.toString(address.port()));
+    try {
+      waitForSuccess(builder.start());
+    } catch (IOException e) {
+      throw new AdminException("cannot start the hook: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new AdminException("interrupted while the hook ran", e);
+    }
+  }
+
+  private void waitForSuccess(Process process) throws InterruptedException {
+    if (!process.waitFor(timeout)) {
+      process.destroy();
+      throw new AdminException(
+          "the hook did not exit within " + Quantities.formatDuration(timeout));
+    }
+    if (process.exitValue() != 0) {
+      throw new AdminException("the hook exited with " + process.exitValue());
+    }
+  }
+}

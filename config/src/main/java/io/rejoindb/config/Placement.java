@@ -1,0 +1,126 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Spreads the processes of a cluster over machines and zones.
+ *
+ * <p>Witnesses are placed first and then count as members of their groups, so that a witness's zone
+ * gets the fewest data members of each of its groups.
+ *
+ * @param machineRiskGroups the groups that lose their quorum with one machine
+ * @param zoneRiskGroups the groups that lose their quorum with one zone
+ */
+public record Placement(
+    Map<MemberName, Address> addresses,
+    List<GroupId> machineRiskGroups,
+    List<GroupId> zoneRiskGroups) {
+
+  /** A host and its failure domain. */
+  public record Machine(String host, String zone) {}
+
+  /** Reads {@code HOST ZONE} lines. */
+  public static List<Machine> readMachines(Path file) {
+    Map<String, Machine> machinesByHost = new LinkedHashMap<>();
+    for (TextFiles.Row row : TextFiles.splitRows(TextFiles.readText(file))) {
+      try {
+        Machine machine = parseMachine(row.fields());
+        if (machinesByHost.put(machine.host(), machine) != null) {
+          throw new IllegalArgumentException(machine.host() + " is listed twice");
+        }
+      } catch (IllegalArgumentException e) {
+        throw ConfigException.atLine(file, row.lineNumber(), String.valueOf(e.getMessage()));
+      }
+    }
+    if (machinesByHost.isEmpty()) {
+      throw new ConfigException(file + ": expected at least one HOST ZONE line");
+    }
+    return List.copyOf(machinesByHost.values());
+  }
+
+  /** Places every process; those on one machine get consecutive ports from {@code basePort}. */
+  public static Placement compute(ClusterLayout layout, List<Machine> machines, int basePort) {
+    Assigner assigner = new Assigner(machines, basePort);
+    for (MemberName witness : layout.getAllWitnesses()) {
+      assigner.assign(witness, layout.getAllWitnesses());
+    }
+    List<GroupId> machineRiskGroups = new ArrayList<>();
+    List<GroupId> zoneRiskGroups = new ArrayList<>();
+    int toleratedCount = layout.groupSize() / 2;
+    for (GroupId group : layout.getGroups()) {
+      List<MemberName> names = new ArrayList<>(layout.getMembers(group));
+      names.addAll(layout.getWitnesses(group));
+      layout.getMembers(group).forEach(member -> assigner.assign(member, names));
+      if (Collections.max(assigner.countBy(Machine::host, names).values()) > toleratedCount) {
+        machineRiskGroups.add(group);
+      }
+      if (Collections.max(assigner.countBy(Machine::zone, names).values()) > toleratedCount) {
+        zoneRiskGroups.add(group);
+      }
+    }
+    return new Placement(assigner.addresses, machineRiskGroups, zoneRiskGroups);
+  }
+
+  private static Machine parseMachine(List<String> fields) {
+    if (fields.size() != 2) {
+      throw new IllegalArgumentException(
+          "expected HOST ZONE, but got \"" + String.join(" ", fields) + "\"");
+    }
+    return new Machine(Ports.parseHost(fields.get(0)), fields.get(1).toLowerCase(Locale.ROOT));
+  }
+
+  private static final class Assigner {
+    private final List<Machine> machines;
+    private final int basePort;
+    private final Map<MemberName, Address> addresses = new LinkedHashMap<>();
+    private final Map<MemberName, Machine> machineByName = new HashMap<>();
+    private final Map<Machine, Integer> processCounts = new HashMap<>();
+
+    Assigner(List<Machine> machines, int basePort) {
+      this.machines = machines;
+      this.basePort = basePort;
+    }
+
+    /** Picks the machine, then the zone, with the fewest of {@code peers}, then the least used. */
+    void assign(MemberName name, List<MemberName> peers) {
+      Map<String, Long> peersByHost = countBy(Machine::host, peers);
+      Map<String, Long> peersByZone = countBy(Machine::zone, peers);
+      Machine machine =
+          Collections.min(
+              machines,
+              Comparator.comparingLong(
+                      (Machine candidate) -> peersByHost.getOrDefault(candidate.host(), 0L))
+                  .thenComparingLong(candidate -> peersByZone.getOrDefault(candidate.zone(), 0L))
+                  .thenComparingInt(candidate -> processCounts.getOrDefault(candidate, 0)));
+      int port =
+          basePort + (processCounts.merge(machine, 1, Integer::sum) - 1) * Ports.PORTS_PER_PROCESS;
+      if (basePort < 1 || port > Ports.MAX_BASE_PORT) {
+        throw new ConfigException(
+            "base port " + basePort + " leaves too few ports on " + machine.host());
+      }
+      machineByName.put(name, machine);
+      addresses.put(name, new Address(machine.host(), port));
+    }
+
+    Map<String, Long> countBy(Function<Machine, String> getDomain, List<MemberName> names) {
+      return names.stream()
+          .map(machineByName::get)
+          .filter(Objects::nonNull)
+          .collect(Collectors.groupingBy(getDomain, Collectors.counting()));
+    }
+  }
+}
