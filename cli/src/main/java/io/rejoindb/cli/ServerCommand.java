@@ -20,8 +20,9 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       " 0:Stopped by SIGTERM or SIGINT.",
       " 2:Invalid command line or configuration.",
-      " 3:Superseded by another process of the same name.",
+      " 3:Out of memory.",
       " 4:The volume failed, or was renamed, replaced or removed.",
+      " 5:Superseded by another process of the same name.",
       "70:Internal error."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

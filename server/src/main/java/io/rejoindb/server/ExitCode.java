@@ -6,11 +6,14 @@ public enum ExitCode {
   STOPPED(0),
   /** The command line, the configuration or a secret is invalid. A restart does not help. */
   INVALID_CONFIGURATION(2),
-  /** Another process holds this member's seat. The scheduler must not restart this one. */
-  SUPERSEDED(3),
   /** The volume returned an I/O error, or was renamed, replaced or removed. */
   VOLUME_FAILED(4),
-  /** An invariant was violated or the JVM ran out of memory. A restart is safe. */
+  /**
+   * Another process holds this member's seat, and the scheduler must not restart this one. It is
+   * not 3, with which the JVM exits when it runs out of memory.
+   */
+  SUPERSEDED(5),
+  /** An invariant was violated. A restart is safe. */
   INTERNAL_ERROR(70);
 
   private final int value;

@@ -20,6 +20,7 @@ final class RefusedVolume implements AutoCloseable {
   private final Node node;
   private final Path directory;
   private final Optional<DirectoryVersion> refusedVersion;
+  private Optional<DirectoryVersion> latestVersion;
   private @Nullable DonorOffer offer;
 
   /** Starts the cores. The caller has released the volume's lock. */
@@ -27,6 +28,7 @@ final class RefusedVolume implements AutoCloseable {
     this.node = node;
     this.directory = directory;
     this.refusedVersion = readVersion(directory);
+    this.latestVersion = refusedVersion;
     for (GroupId group : node.getGroups()) {
       node.getCoreHost()
           .startRefusedCore(
@@ -46,13 +48,21 @@ final class RefusedVolume implements AutoCloseable {
     }
   }
 
-  /** Returns whether the directory has changed and is unlocked, so that it is worth reopening. */
+  /**
+   * Returns whether the directory is worth reopening: it has changed, but not since the last call,
+   * so that nobody is still copying or deleting files, and it is unlocked.
+   */
   boolean checkReplaced() {
-    if (readVersion(directory).equals(refusedVersion) && (offer == null || !offer.isOutdated())) {
+    Optional<DirectoryVersion> previousVersion = latestVersion;
+    latestVersion = readVersion(directory);
+    if (latestVersion.equals(refusedVersion) && (offer == null || !offer.isOutdated())) {
       return false;
     }
     if (offer != null) {
       offer.withdraw();
+    }
+    if (!latestVersion.equals(previousVersion)) {
+      return false;
     }
     try {
       LocalDisk.lock(directory).close();

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** One run of a replica or witness, with its own log file. */
 public final class ServerProcess {
-  public static final int EXIT_SUPERSEDED = 3;
+  public static final int EXIT_SUPERSEDED = 5;
   public static final int EXIT_VOLUME_FAILED = 4;
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
