@@ -3,6 +3,8 @@ package io.rejoindb.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,21 @@ public sealed interface Reply {
 
   static Reply verbatim(String text) {
     return new Verbatim(text);
+  }
+
+  /** Returns {@code reply} encoded in advance, for a large reply that is sent many times. */
+  static Reply preEncode(Reply reply) {
+    byte[] resp2 = encodeToBytes(reply, RespVersion.RESP2);
+    byte[] resp3 = encodeToBytes(reply, RespVersion.RESP3);
+    return new PreEncoded(resp2, Arrays.equals(resp2, resp3) ? resp2 : resp3);
+  }
+
+  /** The encodings of another reply. A decoder never returns this type. */
+  record PreEncoded(byte[] resp2, byte[] resp3) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      out.writeBytes(version == RespVersion.RESP3 ? resp3 : resp2);
+    }
   }
 
   /** A single line. CR and LF in {@code text} are encoded as spaces. */
@@ -209,6 +226,12 @@ public sealed interface Reply {
         encodeAggregate(out, version, '*', keysAndValues.size(), keysAndValues);
       }
     }
+  }
+
+  private static byte[] encodeToBytes(Reply reply, RespVersion version) {
+    ByteBuf out = Unpooled.buffer();
+    reply.encode(out, version);
+    return ByteBufUtil.getBytes(out);
   }
 
   private static void encodeAggregate(

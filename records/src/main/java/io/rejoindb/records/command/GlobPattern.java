@@ -5,12 +5,12 @@ import io.rejoindb.records.keyspace.RecordLimits;
 import java.util.Arrays;
 
 /** Valkey's patterns: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. */
-record GlobPattern(byte[] pattern) {
+public record GlobPattern(byte[] pattern) {
   static final GlobPattern ANY = new GlobPattern(new byte[] {'*'});
 
   private static final int NO_MATCH = -1;
 
-  GlobPattern {
+  public GlobPattern {
     if (pattern.length > RecordLimits.MAX_KEY_BYTES) {
       throw new CommandException(
           "ERR pattern exceeds the limit of " + RecordLimits.MAX_KEY_BYTES + " bytes");
@@ -18,7 +18,7 @@ record GlobPattern(byte[] pattern) {
   }
 
   /** Takes at most the product of the two lengths in time: only the last star is retried. */
-  boolean matches(byte[] text) {
+  public boolean matches(byte[] text) {
     int patternIndex = 0;
     int textIndex = 0;
     int retryPatternIndex = NO_MATCH;

@@ -1,0 +1,296 @@
+package io.rejoindb.server.frontend;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.rejoindb.records.RecordPipeline;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one client connection. Every event leads to {@link #advance}, which moves requests as far
+ * as the limits allow, and stops reading from the socket while received requests have to wait.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter
+    implements RecordPipeline.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int MAX_QUEUED_COUNT = 4_096;
+  private static final int MAX_QUEUED_REQUEST_BYTES = 8 << 20;
+
+  private final FrontendContext context;
+  private final Channel channel;
+  private final ClientState client;
+  private final RequestReader reader;
+  private final ReplyWriter writer;
+
+  private ConnectionLoop loop;
+  private RequestRouter router;
+  private long reservedBytes;
+  private long receivedBytes;
+  private long lastProgressNanos = System.nanoTime();
+  private boolean hasReceivedCommand;
+  private boolean isAdvancing;
+  private boolean isAdvanceRequested;
+  private boolean isMoving;
+  private boolean isClosed;
+
+  /** Starts to serve {@code channel}, on the thread of {@code loop}. */
+  ClientConnection(FrontendContext context, ConnectionLoop loop, Channel channel, long id) {
+    this.context = context;
+    this.channel = channel;
+    this.loop = loop;
+    client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
+    reader = new RequestReader(client);
+    writer = new ReplyWriter(channel, context.memoryBudget(), this::onSent);
+    router = new RequestRouter(context, loop, client, this);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext handlerContext) {
+    loop.addConnection(this);
+    channel.closeFuture().addListener(_ -> releaseResources());
+    if (client.role == null) {
+      long timeoutNanos = context.options().authenticationTimeout().toNanos();
+      var timer =
+          channel.eventLoop().schedule(this::closeIfAnonymous, timeoutNanos, TimeUnit.NANOSECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+    channel.config().setAutoRead(true);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (isClosed || client.isQuitting) {
+      bytes.release();
+      return;
+    }
+    receivedBytes += bytes.readableBytes();
+    reader.addInput(bytes);
+    if (!isMoving) {
+      lastProgressNanos = System.nanoTime();
+      readRequests();
+      updateFlowControl();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext handlerContext) {
+    advance();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      LOG.debug("closing the connection of {}: {}", client.remoteAddress, cause.toString());
+    } else {
+      LOG.error("closing the connection of {}", client.remoteAddress, cause);
+    }
+    channel.close();
+  }
+
+  @Override
+  public void onProgress() {
+    advance();
+  }
+
+  /** Reads produce their replies only when these can be sent, which bounds their memory. */
+  @Override
+  public boolean canAcceptReplies() {
+    writer.encodeReadyReplies(loop.getMetrics());
+    return writer.hasOutputCapacity() && !writer.isWaitingForWrite();
+  }
+
+  void onLeaderChanged() {
+    if (router.hasHeldRequests()) {
+      advance();
+    }
+  }
+
+  /** Closes the connection if it has kept counted memory without sending or receiving. */
+  void closeIfStalled() {
+    long stallNanos = System.nanoTime() - lastProgressNanos;
+    if (reservedBytes > 0 && stallNanos > context.options().stallTimeout().toNanos()) {
+      loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_EVICTED, 1);
+      channel.close();
+    }
+  }
+
+  /**
+   * Closes the connection if it has sent all replies and has been silent for {@code quietNanos}.
+   */
+  void closeIfQuiet(long quietNanos) {
+    if (writer.isIdle() && System.nanoTime() - lastProgressNanos >= quietNanos) {
+      channel.close();
+    }
+  }
+
+  /** Answers the unfinished requests with errors, and closes the connection. */
+  void closeWithErrors() {
+    router.close();
+    writer.encodeReadyReplies(loop.getMetrics());
+    client.isQuitting = true;
+    writer.flush();
+    channel.close();
+  }
+
+  private void advance() {
+    isAdvanceRequested = true;
+    if (isAdvancing || isMoving || isClosed) {
+      return;
+    }
+    isAdvancing = true;
+    try {
+      while (isAdvanceRequested && !isClosed) {
+        isAdvanceRequested = false;
+        runPass();
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      channel.pipeline().fireExceptionCaught(failure);
+    } finally {
+      isAdvancing = false;
+    }
+    if (!isClosed) {
+      finishPasses();
+    }
+  }
+
+  private void runPass() {
+    do {
+      router.routeHeldRequests();
+      writer.encodeReadyReplies(loop.getMetrics());
+    } while (readRequests());
+    router.flush();
+    writer.flush();
+  }
+
+  private void finishPasses() {
+    if (writer.getQueuedCount() == 0 && !reader.hasInput()) {
+      router.endRefusal();
+    }
+    long byteCount = receivedBytes + writer.takeEncodedBytes();
+    receivedBytes = 0;
+    if (byteCount >= ConnectionLoops.BYTES_PER_WORK_UNIT) {
+      context
+          .loops()
+          .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
+    }
+    updateFlowControl();
+    if (client.isQuitting && writer.isIdle()) {
+      channel.close();
+    } else if (shouldMove() && writer.isIdle() && router.isIdle()) {
+      moveToLoop(context.loops().chooseLoop(client.id));
+    }
+  }
+
+  /** Decodes requests as far as the limits allow, and returns whether there was one. */
+  private boolean readRequests() {
+    int commandCount = 0;
+    boolean mayRead = reader.hasInput() && !shouldMove();
+    while (mayRead && !client.isQuitting && hasQueueCapacity()) {
+      Exchange exchange = reader.readExchange(lastProgressNanos, loop.getMetrics());
+      if (exchange == null) {
+        break;
+      }
+      commandCount++;
+      startExchange(exchange);
+    }
+    if (commandCount > 0) {
+      hasReceivedCommand = true;
+      loop.getMetrics().addCount(FrontendCounter.COMMANDS, commandCount);
+      context.loops().recordWork(loop, commandCount, lastProgressNanos);
+    }
+    return commandCount > 0;
+  }
+
+  private void startExchange(Exchange exchange) {
+    writer.addExchange(exchange);
+    CompletableFuture<Reply> futureReply = exchange.findFutureReply();
+    if (exchange.hasRequest()) {
+      router.addExchange(exchange);
+    } else if (futureReply != null) {
+      futureReply.thenAcceptAsync(
+          reply -> {
+            exchange.setReply(reply);
+            advance();
+          },
+          loop.getEventLoop());
+    }
+  }
+
+  private boolean hasQueueCapacity() {
+    if (client.role == null) {
+      return writer.getQueuedCount() == 0 && writer.getUnsentBytes() == 0;
+    }
+    long queuedBytes = writer.getQueuedRequestBytes();
+    return queuedBytes < MemoryBudget.ALLOWANCE_BYTES
+        || (queuedBytes < MAX_QUEUED_REQUEST_BYTES
+            && writer.getQueuedCount() < MAX_QUEUED_COUNT
+            && !context.memoryBudget().isExhausted());
+  }
+
+  private void updateFlowControl() {
+    long usedBytes =
+        reader.getBufferedBytes() + writer.getQueuedRequestBytes() + writer.getUnsentBytes();
+    reservedBytes = context.memoryBudget().updateReservation(reservedBytes, usedBytes);
+    if (channel.config().isAutoRead() == reader.hasInput()) {
+      channel.config().setAutoRead(!reader.hasInput());
+    }
+  }
+
+  private void onSent() {
+    lastProgressNanos = System.nanoTime();
+    if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
+      advance();
+    }
+  }
+
+  /** A connection stays where it is during its TLS handshake and until it has authenticated. */
+  private boolean shouldMove() {
+    return !loop.equals(context.loops().chooseLoop(client.id))
+        && hasReceivedCommand
+        && client.role != null;
+  }
+
+  private void moveToLoop(ConnectionLoop target) {
+    isMoving = true;
+    channel.config().setAutoRead(false);
+    router.close();
+    loop.removeConnection(this);
+    target.adoptChannel(
+        channel,
+        () -> {
+          loop = target;
+          router = new RequestRouter(context, target, client, this);
+          target.addConnection(this);
+          isMoving = false;
+          advance();
+        });
+  }
+
+  private void closeIfAnonymous() {
+    if (!channel.eventLoop().inEventLoop()) {
+      return; // It has authenticated, or it would not have moved.
+    }
+    if (client.role == null) {
+      channel.close();
+    }
+  }
+
+  private void releaseResources() {
+    isClosed = true;
+    if (!isMoving) {
+      router.close();
+      loop.removeConnection(this);
+    }
+    reader.discardInput();
+    writer.discardReplies();
+    reservedBytes = context.memoryBudget().updateReservation(reservedBytes, 0);
+  }
+}

@@ -1,0 +1,49 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
+import org.jspecify.annotations.Nullable;
+
+/** What a connection's commands have set. Confined to the connection's event loop. */
+final class ClientState {
+  final long id;
+  final FrontendContext context;
+  final String remoteAddress;
+  final Transaction transaction = new Transaction();
+
+  RespVersion version = RespVersion.RESP2;
+
+  /** Null until the connection has authenticated, if that is required. */
+  @Nullable AccessRole role;
+
+  String name = "";
+  String libraryName = "";
+  String libraryVersion = "";
+
+  /** Must be checked before the next data command is executed. */
+  @Nullable ClientWatermark unverifiedWatermark;
+
+  /** The answer to every data command, once {@code RJ.SESSION} has shown a mismatch. */
+  @Nullable Reply sessionError;
+
+  /** Whether the connection ends after the replies to the commands so far. */
+  boolean isQuitting;
+
+  ClientState(long id, FrontendContext context, String remoteAddress) {
+    this.id = id;
+    this.context = context;
+    this.remoteAddress = remoteAddress;
+    reset();
+  }
+
+  /** Restores the state of a new connection. */
+  void reset() {
+    transaction.discard();
+    version = RespVersion.RESP2;
+    role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
+    name = "";
+    unverifiedWatermark = null;
+    sessionError = null;
+  }
+}

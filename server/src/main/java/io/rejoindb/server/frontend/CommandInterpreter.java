@@ -1,0 +1,197 @@
+package io.rejoindb.server.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.Request;
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.MemberAddress;
+import io.rejoindb.server.gossip.Topology;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one connection's commands, answers the local ones, and makes requests of the others. */
+final class CommandInterpreter {
+  static final String WATCH = "watch";
+
+  private static final int CROSS_SLOT = -2;
+  private static final Reply NO_AUTH = Reply.error("NOAUTH Authentication required.");
+
+  private final ClientState client;
+  private final Topology topology;
+  private final SlotRange ownSlots;
+
+  // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
+  private byte[] lastName = new byte[0];
+  private @Nullable Command lastCommand;
+
+  CommandInterpreter(ClientState client) {
+    this.client = client;
+    this.topology = client.context.topology();
+    this.ownSlots = topology.getLayout().getSlotRange(topology.getOwnGroup());
+  }
+
+  Exchange interpretCommand(byte[][] arguments) {
+    Command command =
+        Arrays.equals(arguments[0], lastName) ? lastCommand : CommandTable.find(arguments[0]);
+    if (command != null && command.isSupported()) {
+      lastName = arguments[0];
+      lastCommand = command;
+      return interpretDataCommand(command, arguments);
+    }
+    Words words = new Words(arguments);
+    LocalCommand localCommand = LocalCommandTable.find(words);
+    if (localCommand != null) {
+      return interpretLocalCommand(localCommand, words);
+    }
+    if (command != null) {
+      return interpretDataCommand(command, arguments);
+    }
+    return words.getKeyword(0).equals(WATCH) ? interpretWatch(arguments) : rejectUnknown(words);
+  }
+
+  /** Answers a command with {@code error}, which also aborts an open transaction. */
+  Exchange rejectCommand(Reply error) {
+    client.transaction.markFailed();
+    return Exchange.ofReply(error);
+  }
+
+  private Exchange rejectUnknown(Words words) {
+    String name = words.getKeyword(0);
+    if (!LocalCommandTable.isContainer(name)) {
+      return rejectCommand(Errors.createUnknownCommand(words.values()));
+    }
+    return rejectCommand(
+        words.getCount() == 1
+            ? Errors.createWrongArity(name)
+            : Errors.createUnknownSubcommand(words.values()));
+  }
+
+  private Exchange interpretLocalCommand(LocalCommand command, Words words) {
+    if (!command.acceptsWordCount(words.getCount())) {
+      return rejectCommand(Errors.createWrongArity(command.name()));
+    }
+    if (client.role == null && command.needsAuthentication()) {
+      return rejectCommand(NO_AUTH);
+    }
+    if (!client.transaction.isOpen()) {
+      return command.handler().execute(client, words);
+    }
+    return switch (command.kind()) {
+      case TRANSACTION_CONTROL, ALWAYS -> command.handler().execute(client, words);
+      case NO_TRANSACTION, HANDSHAKE -> rejectWithinTransaction(command.name());
+      case ORDINARY ->
+          Exchange.ofReply(
+              client.transaction.queueAction(
+                  // Replies are merged after later commands have run, which UNWATCH must not
+                  // affect.
+                  () ->
+                      command.name().equals("unwatch")
+                          ? Reply.OK
+                          : requireNonNull(command.handler().execute(client, words).findReply()),
+                  words.getSizeBytes()));
+    };
+  }
+
+  private Exchange interpretDataCommand(Command command, byte[][] arguments) {
+    Reply error = findAccessError(command);
+    error = error != null ? error : command.validate(arguments);
+    if (error != null) {
+      return rejectCommand(error);
+    }
+    Command.KeyPositions keys = command.getKeyPositions();
+    int slot =
+        computeSlot(arguments, keys.first(), command.findLastKeyIndex(arguments), keys.step());
+    error = findRoutingError(slot);
+    if (error != null) {
+      return rejectCommand(error);
+    }
+    Request request = Request.of(command, arguments, slot);
+    return client.transaction.isOpen()
+        ? Exchange.ofReply(client.transaction.queueRequest(request))
+        : Exchange.ofRequest(request);
+  }
+
+  private Exchange interpretWatch(byte[][] arguments) {
+    if (arguments.length < 2) {
+      return rejectCommand(Errors.createWrongArity(WATCH));
+    }
+    if (client.role == null) {
+      return rejectCommand(NO_AUTH);
+    }
+    if (client.transaction.isOpen()) {
+      return rejectWithinTransaction(WATCH);
+    }
+    int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
+    Reply error = findRoutingError(slot);
+    return error != null
+        ? rejectCommand(error)
+        : Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
+  }
+
+  private Exchange rejectWithinTransaction(String name) {
+    return rejectCommand(
+        Reply.error("ERR Command '" + name + "' not allowed inside a transaction"));
+  }
+
+  private @Nullable Reply findAccessError(Command command) {
+    AccessRole role = client.role;
+    if (role == null) {
+      return NO_AUTH;
+    }
+    return role.includes(getRequiredRole(command))
+        ? null
+        : Reply.error(
+            "NOPERM User %s has no permissions to run the '%s' command"
+                .formatted(role.getUserName(), command.getName()));
+  }
+
+  /** A write without a key, such as {@code FLUSHALL}, affects every record of the group. */
+  private static AccessRole getRequiredRole(Command command) {
+    if (!command.isWrite()) {
+      return AccessRole.READ_ONLY;
+    }
+    return command.getKeyPositions().first() == 0
+        ? AccessRole.ADMINISTRATOR
+        : AccessRole.APPLICATION;
+  }
+
+  private @Nullable Reply findRoutingError(int slot) {
+    if (slot == CROSS_SLOT) {
+      return Errors.CROSS_SLOT;
+    }
+    if (client.sessionError != null) {
+      return client.sessionError;
+    }
+    return slot == Request.NO_SLOT || ownSlots.contains(slot) ? null : redirectToOtherGroup(slot);
+  }
+
+  private Reply redirectToOtherGroup(int slot) {
+    GroupId group = topology.getLayout().getGroupOfSlot(slot);
+    for (MemberAddress member : topology.getMembers(group)) {
+      // A stale hint may name an address that has since been given to this process.
+      if (!member.address().equals(topology.getSelf().address())) {
+        return Errors.createMoved(slot, member.address());
+      }
+    }
+    return Reply.error("NOTAPPLIED no address of group " + group + " is known");
+  }
+
+  private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {
+    if (lastIndex < firstIndex) {
+      return Request.NO_SLOT;
+    }
+    int slot = HashSlots.computeSlot(arguments[firstIndex]);
+    for (int index = firstIndex + step; index <= lastIndex; index += step) {
+      if (HashSlots.computeSlot(arguments[index]) != slot) {
+        return CROSS_SLOT;
+      }
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,133 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
+import io.rejoindb.server.frontend.LocalCommand.Kind;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
+/** The commands that read or change the state of their connection. */
+final class ConnectionCommands {
+  private static final Reply PONG = Reply.simpleString("PONG");
+  private static final Pattern ATTRIBUTE = Pattern.compile("[!-~]{0,256}");
+
+  private ConnectionCommands() {}
+
+  static List<LocalCommand> createCommands() {
+    return List.of(
+        LocalCommand.create("ping", -1, (_, words) -> executePing(words)),
+        LocalCommand.create("echo", 2, (_, words) -> Reply.bulk(words.getBytes(1))),
+        LocalCommand.create("select", 2, (_, words) -> executeSelect(words)),
+        LocalCommand.create("quit", -1, Kind.ALWAYS, (client, _) -> executeQuit(client)),
+        LocalCommand.create("reset", 1, Kind.ALWAYS, (client, _) -> executeReset(client)),
+        // Followers redirect reads in either mode, so that every read is linearizable.
+        LocalCommand.createNoOp("readonly", 1),
+        LocalCommand.createNoOp("readwrite", 1),
+        LocalCommand.createNoOp("asking", 1),
+        LocalCommand.create(
+            "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> client.transaction.begin()),
+        new LocalCommand(
+            "exec", 1, Kind.TRANSACTION_CONTROL, (client, _) -> client.transaction.execute()),
+        LocalCommand.create(
+            "discard", 1, Kind.TRANSACTION_CONTROL, (client, _) -> executeDiscard(client)),
+        LocalCommand.create("unwatch", 1, (client, _) -> executeUnwatch(client)),
+        LocalCommand.create("client|id", 2, (client, _) -> Reply.integer(client.id)),
+        LocalCommand.create("client|info", 2, (client, _) -> describeClient(client)),
+        LocalCommand.create(
+            "client|getname",
+            2,
+            (client, _) -> client.name.isEmpty() ? Reply.NULL : Reply.bulk(client.name)),
+        LocalCommand.create(
+            "client|setname", 3, (client, words) -> setName(client, words.getText(2))),
+        LocalCommand.create("client|setinfo", 4, ConnectionCommands::executeSetInfo),
+        LocalCommand.createNoOp("client|capa", -3),
+        LocalCommand.createNoOp("client|no-evict", 3),
+        LocalCommand.createNoOp("client|no-touch", 3));
+  }
+
+  static Reply setName(ClientState client, String name) {
+    if (!ATTRIBUTE.matcher(name).matches()) {
+      return createAttributeError("Client names");
+    }
+    client.name = name;
+    return Reply.OK;
+  }
+
+  private static Reply executePing(Words words) {
+    return switch (words.getCount()) {
+      case 1 -> PONG;
+      case 2 -> Reply.bulk(words.getBytes(1));
+      default -> Errors.createWrongArity("ping");
+    };
+  }
+
+  private static Reply executeSelect(Words words) {
+    OptionalLong database = words.parseLong(1);
+    if (database.isEmpty()) {
+      return Errors.NOT_AN_INTEGER;
+    }
+    return database.getAsLong() == 0
+        ? Reply.OK
+        : Reply.error("ERR SELECT is not allowed in cluster mode");
+  }
+
+  private static Reply executeQuit(ClientState client) {
+    client.isQuitting = true;
+    return Reply.OK;
+  }
+
+  private static Reply executeReset(ClientState client) {
+    client.reset();
+    return Reply.simpleString("RESET");
+  }
+
+  private static Reply executeDiscard(ClientState client) {
+    if (!client.transaction.isOpen()) {
+      return Reply.error("ERR DISCARD without MULTI");
+    }
+    client.transaction.discard();
+    return Reply.OK;
+  }
+
+  private static Reply executeUnwatch(ClientState client) {
+    client.transaction.unwatchKeys();
+    return Reply.OK;
+  }
+
+  private static Reply executeSetInfo(ClientState client, Words words) {
+    String attribute = words.getKeyword(2);
+    String value = words.getText(3);
+    if (!ATTRIBUTE.matcher(value).matches()) {
+      return createAttributeError(attribute);
+    }
+    switch (attribute) {
+      case "lib-name" -> client.libraryName = value;
+      case "lib-ver" -> client.libraryVersion = value;
+      default -> {
+        return Reply.error("ERR Unrecognized option '" + attribute + "'");
+      }
+    }
+    return Reply.OK;
+  }
+
+  private static Reply describeClient(ClientState client) {
+    return Reply.verbatim(
+        "id=%d addr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n"
+            .formatted(
+                client.id,
+                client.remoteAddress,
+                client.name,
+                client.role == null ? "" : client.role.getUserName(),
+                client.version == RespVersion.RESP2 ? 2 : 3,
+                client.libraryName,
+                client.libraryVersion));
+  }
+
+  private static Reply createAttributeError(String subject) {
+    return Reply.error(
+        "ERR "
+            + subject
+            + " cannot contain spaces, newlines or special characters, or exceed 256 bytes.");
+  }
+}

@@ -1,0 +1,111 @@
+package io.rejoindb.server.frontend;
+
+import io.netty.channel.EventLoop;
+import io.rejoindb.server.transport.Channels;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides on which event loop a connection runs. Under light load that is the core's loop, where a
+ * read wakes no other thread. Under heavy load connections move to worker loops, whose threads
+ * start then, so that they run in parallel and cannot delay heartbeats.
+ */
+final class ConnectionLoops {
+  /** The work of opening a connection, which may include a TLS handshake. */
+  static final int WORK_PER_CONNECTION = 20;
+
+  static final int BYTES_PER_WORK_UNIT = 4 << 10;
+
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long HEAVY_WORK_PER_WINDOW = 1_000;
+  private static final long COOLING_INTERVAL_SECONDS = 10;
+  private static final long LIGHT_WORK_PER_SECOND = 2_500;
+
+  private final ConnectionLoop coreLoop;
+  private final List<ConnectionLoop> workerLoops;
+  private final List<ConnectionLoop> allLoops;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  private volatile boolean isLoadHeavy;
+  private long windowStartNanos = System.nanoTime();
+  private long windowStartWork;
+
+  ConnectionLoops(EventLoop coreEventLoop, int workerLoopCount) {
+    coreLoop = new ConnectionLoop(coreEventLoop);
+    workerLoops =
+        IntStream.range(0, workerLoopCount)
+            .mapToObj(index -> new ConnectionLoop(Channels.createEventLoop("client-" + index)))
+            .toList();
+    allLoops = Stream.concat(Stream.of(coreLoop), workerLoops.stream()).toList();
+  }
+
+  ConnectionLoop getCoreLoop() {
+    return coreLoop;
+  }
+
+  /** Returns the loop on which the connection with {@code connectionId} should be now. */
+  ConnectionLoop chooseLoop(long connectionId) {
+    return isLoadHeavy ? workerLoops.get((int) (connectionId % workerLoops.size())) : coreLoop;
+  }
+
+  /** Counts work that {@code loop}, the calling thread, has done. */
+  void recordWork(ConnectionLoop loop, long amount, long nowNanos) {
+    if (loop.equals(coreLoop) && nowNanos - windowStartNanos > WINDOW_NANOS) {
+      windowStartNanos = nowNanos;
+      windowStartWork = loop.getWorkCount();
+    }
+    loop.addWork(amount);
+    if (loop.equals(coreLoop)
+        && !isLoadHeavy
+        && loop.getWorkCount() - windowStartWork > HEAVY_WORK_PER_WINDOW) {
+      isLoadHeavy = true;
+      scheduleCoolingCheck();
+    }
+  }
+
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  void addToConnectionCount(int amount) {
+    connectionCount.addAndGet(amount);
+  }
+
+  /** Runs {@code action} for every connection, on its loop. Any thread may call it. */
+  void executeForEach(Consumer<ClientConnection> action) {
+    allLoops.forEach(loop -> loop.executeForEach(action));
+  }
+
+  FrontendMetrics sumMetrics() {
+    FrontendMetrics total = new FrontendMetrics();
+    allLoops.forEach(loop -> total.addAll(loop.getMetrics()));
+    return total;
+  }
+
+  void stopWorkerLoops() {
+    workerLoops.stream()
+        .filter(loop -> loop.getWorkCount() > 0)
+        .forEach(loop -> loop.getEventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS));
+  }
+
+  private void scheduleCoolingCheck() {
+    long startWork = sumWork();
+    Runnable check =
+        () -> {
+          if (sumWork() - startWork < LIGHT_WORK_PER_SECOND * COOLING_INTERVAL_SECONDS) {
+            isLoadHeavy = false;
+          } else {
+            scheduleCoolingCheck();
+          }
+        };
+    coreLoop.getEventLoop().schedule(check, COOLING_INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private long sumWork() {
+    return allLoops.stream().mapToLong(ConnectionLoop::getWorkCount).sum();
+  }
+}

@@ -1,0 +1,192 @@
+package io.rejoindb.server.frontend;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.transport.Channels;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client port of a replica. Any thread may call it. */
+public final class Frontend {
+  private static final byte[] TOO_MANY_CLIENTS =
+      "-ERR max number of clients reached\r\n".getBytes(US_ASCII);
+  private static final long DRAIN_POLL_MILLIS = 5;
+
+  /** A draining connection stays open until it has been silent for this long. */
+  private static final long DRAIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final FrontendContext context;
+  private final ConnectionLoops loops;
+  private final EventLoop coreLoop;
+  private final Consumer<Channel> tlsInitializer;
+
+  // Confined to the core's event loop.
+  private @Nullable Channel listener;
+  private long lastConnectionId;
+
+  Frontend(
+      FrontendOptions options,
+      ClusterId clusterId,
+      Authenticator authenticator,
+      Topology topology,
+      LocalReplica replica,
+      RecordService records,
+      EventLoop coreLoop,
+      Consumer<Channel> tlsInitializer) {
+    this.coreLoop = coreLoop;
+    this.tlsInitializer = tlsInitializer;
+    loops = new ConnectionLoops(coreLoop, options.workerLoopCount());
+    context =
+        new FrontendContext(
+            options,
+            clusterId,
+            authenticator,
+            topology,
+            replica,
+            records,
+            new TopologyReplies(topology),
+            new MemoryBudget(options.memoryBudgetBytes()),
+            loops);
+    Runnable wakeHeldRequests = () -> loops.executeForEach(ClientConnection::onLeaderChanged);
+    topology.addOwnLeaderListener(wakeHeldRequests);
+    replica.addSessionListener(wakeHeldRequests);
+  }
+
+  /**
+   * Creates the frontend of {@code node}, and reads the password hashes.
+   *
+   * @param tlsInitializer adds the TLS handler to an accepted channel, if TLS is on
+   */
+  public static Frontend create(
+      NodeHandle node, Topology topology, RecordService records, Consumer<Channel> tlsInitializer) {
+    ClusterConfig config = node.getConfig();
+    return new Frontend(
+        FrontendOptions.createDefault(),
+        config.getClusterId(),
+        new Authenticator(
+            config.getSecrets().readPasswordHashes(), node.isAuthenticationRequired()),
+        topology,
+        new NodeReplica(node, topology.getOwnGroup()),
+        records,
+        node.getEventLoop(),
+        tlsInitializer);
+  }
+
+  /** Starts to listen. It may be called again after a failure. */
+  public ChannelFuture bind(InetSocketAddress address) {
+    ChannelFuture binding =
+        Channels.createServerBootstrap()
+            .group(coreLoop)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    // A channel can change its event loop only once its registration is complete.
+                    coreLoop.execute(() -> acceptChannel(channel));
+                  }
+                })
+            .bind(address);
+    return binding.addListener(_ -> {
+      if (binding.isSuccess()) {
+        listener = binding.channel();
+        scheduleEviction(binding.channel());
+      }
+    });
+  }
+
+  /**
+   * Ends all connections, once leadership has moved. Each keeps getting replies and redirections
+   * until it falls silent. After {@code timeout}, unfinished requests get an error that says
+   * whether they may have been applied. The future completes when the port and all connections are
+   * closed.
+   */
+  public CompletableFuture<Boolean> drain(Duration timeout) {
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    coreLoop.execute(() -> continueDrain(deadlineNanos, drained));
+    return drained;
+  }
+
+  public FrontendMetrics getMetrics() {
+    return loops.sumMetrics();
+  }
+
+  public int getConnectionCount() {
+    return loops.getConnectionCount();
+  }
+
+  private void acceptChannel(Channel channel) {
+    FrontendMetrics metrics = loops.getCoreLoop().getMetrics();
+    if (loops.getConnectionCount() >= context.options().maxConnectionCount()) {
+      metrics.addCount(FrontendCounter.CONNECTIONS_REJECTED, 1);
+      channel
+          .writeAndFlush(Unpooled.wrappedBuffer(TOO_MANY_CLIENTS))
+          .addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    metrics.addCount(FrontendCounter.CONNECTIONS_ACCEPTED, 1);
+    loops.addToConnectionCount(1);
+    channel.closeFuture().addListener(_ -> loops.addToConnectionCount(-1));
+    loops.recordWork(loops.getCoreLoop(), ConnectionLoops.WORK_PER_CONNECTION, System.nanoTime());
+    long id = ++lastConnectionId;
+    ConnectionLoop loop = loops.chooseLoop(id);
+    loop.adoptChannel(
+        channel,
+        () -> {
+          tlsInitializer.accept(channel);
+          channel.pipeline().addLast(new ClientConnection(context, loop, channel, id));
+        });
+  }
+
+  private void scheduleEviction(Channel boundListener) {
+    long periodNanos = context.options().stallTimeout().toNanos() / 2;
+    Runnable evictStalledConnections =
+        () -> {
+          if (context.memoryBudget().isExhausted()) {
+            loops.executeForEach(ClientConnection::closeIfStalled);
+          }
+        };
+    var timer =
+        coreLoop.scheduleWithFixedDelay(
+            evictStalledConnections, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    boundListener.closeFuture().addListener(_ -> timer.cancel(false));
+  }
+
+  private void continueDrain(long deadlineNanos, CompletableFuture<Boolean> drained) {
+    boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
+    boolean isDrained = loops.getConnectionCount() == 0;
+    if (listener != null && (isOverdue || isDrained)) {
+      listener.close();
+    }
+    if (isDrained) {
+      loops.stopWorkerLoops();
+      drained.complete(true);
+      return;
+    }
+    if (!isOverdue) {
+      loops.executeForEach(connection -> connection.closeIfQuiet(DRAIN_QUIET_NANOS));
+    } else {
+      loops.executeForEach(ClientConnection::closeWithErrors);
+    }
+    coreLoop.schedule(
+        () -> continueDrain(deadlineNanos, drained), DRAIN_POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,17 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.server.gossip.Topology;
+
+/** What all connections of a process share. Every part is thread-safe. */
+record FrontendContext(
+    FrontendOptions options,
+    ClusterId clusterId,
+    Authenticator authenticator,
+    Topology topology,
+    LocalReplica replica,
+    RecordService records,
+    TopologyReplies topologyReplies,
+    MemoryBudget memoryBudget,
+    ConnectionLoops loops) {}

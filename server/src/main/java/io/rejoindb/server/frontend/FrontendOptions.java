@@ -1,0 +1,32 @@
+package io.rejoindb.server.frontend;
+
+import java.time.Duration;
+
+/**
+ * The limits of client connections.
+ *
+ * @param holdTimeout how long requests wait for a leader before they get {@code NOTAPPLIED}
+ * @param authenticationTimeout how long a connection may stay open without authenticating
+ * @param stallTimeout how long a connection may keep memory without progress while others lack it
+ * @param memoryBudgetBytes what all connections together may buffer beyond their allowances
+ * @param workerLoopCount the event loops over which connections spread under load
+ */
+record FrontendOptions(
+    Duration holdTimeout,
+    Duration authenticationTimeout,
+    Duration stallTimeout,
+    int maxConnectionCount,
+    long memoryBudgetBytes,
+    int workerLoopCount) {
+  static FrontendOptions createDefault() {
+    Runtime runtime = Runtime.getRuntime();
+    return new FrontendOptions(
+        // Jedis sends a request again after 2 s, so a hold must end before that.
+        Duration.ofMillis(1_500),
+        Duration.ofSeconds(10),
+        Duration.ofSeconds(10),
+        10_000,
+        Math.min(runtime.maxMemory() / 4, 512 << 20),
+        Math.clamp(runtime.availableProcessors() / 2, 1, 8));
+  }
+}

@@ -1,0 +1,25 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What client connections need from their process, apart from records. Thread-safe. */
+interface LocalReplica {
+  /** Returns the session while this process is the serving leader. */
+  @Nullable ServingSession findSession();
+
+  /** Runs {@code listener} after each change of {@link #findSession}, and possibly more often. */
+  void addSessionListener(Runnable listener);
+
+  void confirmRead(ServingSession session, ReadCallback callback);
+
+  /** Returns the highest position that this process knows to be committed. It never fails. */
+  CompletableFuture<Optional<Watermark>> fetchWatermark();
+
+  /** Returns why this process may know no leader, for an error message. */
+  String describeState();
+}

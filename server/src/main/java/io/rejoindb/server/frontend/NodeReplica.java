@@ -1,0 +1,67 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.server.node.NodeHandle;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link LocalReplica} of a running process. */
+record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
+  @Override
+  public @Nullable ServingSession findSession() {
+    return node.getView(group).session();
+  }
+
+  @Override
+  public void addSessionListener(Runnable listener) {
+    node.addViewListener(_ -> listener.run());
+  }
+
+  @Override
+  public void confirmRead(ServingSession session, ReadCallback callback) {
+    node.callCore(
+            group,
+            replica -> {
+              replica.confirmRead(session, callback);
+              return true;
+            })
+        .exceptionally(_ -> {
+          callback.onRejected();
+          return false;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Optional<Watermark>> fetchWatermark() {
+    return node.callCore(group, Replica::getStatus)
+        .thenApply(NodeReplica::findWatermark)
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  @Override
+  public String describeState() {
+    return switch (node.getState().phase()) {
+      case STARTING -> "is opening its volume";
+      case WAITING_FOR_LOCK -> "waits for the lock of its volume";
+      case WAITING_FOR_PORT -> "waits for its ports";
+      case DISK_FULL -> "has a full disk";
+      case RUNNING -> "waits for an election or a recovery";
+      case REFUSED -> "has refused its volume";
+      case STOPPING -> "is shutting down";
+    };
+  }
+
+  private static Optional<Watermark> findWatermark(ReplicaStatus status) {
+    History history = status.report().history();
+    return history == null
+        ? Optional.empty()
+        : Optional.of(new Watermark(history.id(), history.epoch(), status.commitPosition()));
+  }
+}

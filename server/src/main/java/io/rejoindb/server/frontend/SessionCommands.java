@@ -1,0 +1,78 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.server.frontend.LocalCommand.Kind;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** {@code RJ.SESSION} and {@code RJ.WATERMARK}, with which a client checks whom it talks to. */
+final class SessionCommands {
+  private static final String SESSION = "rj.session";
+
+  private SessionCommands() {}
+
+  static List<LocalCommand> createCommands() {
+    return List.of(
+        LocalCommand.create(SESSION, -2, Kind.NO_TRANSACTION, SessionCommands::executeSession),
+        new LocalCommand(
+            "rj.watermark",
+            1,
+            Kind.NO_TRANSACTION,
+            (client, _) -> executeWatermark(client.context)));
+  }
+
+  /** {@code RJ.SESSION cluster-id [group [history-id epoch index]]}. */
+  private static Reply executeSession(ClientState client, Words words) {
+    int wordCount = words.getCount();
+    if (wordCount != 2 && wordCount != 3 && wordCount != 6) {
+      return Errors.createWrongArity(SESSION);
+    }
+    try {
+      Reply mismatch = findMismatch(client.context, words);
+      client.unverifiedWatermark =
+          mismatch == null && wordCount == 6 ? parseWatermark(words) : null;
+      client.sessionError = mismatch;
+      return mismatch != null ? mismatch : Reply.OK;
+    } catch (IllegalArgumentException e) {
+      return Reply.error("ERR expected RJ.SESSION cluster-id [group [history-id epoch index]]");
+    }
+  }
+
+  private static @Nullable Reply findMismatch(FrontendContext context, Words words) {
+    if (!words.getKeyword(1).equals(context.clusterId().toString())) {
+      return Reply.error("WRONGCLUSTER this replica belongs to cluster " + context.clusterId());
+    }
+    GroupId group = context.topology().getOwnGroup();
+    if (words.getCount() > 2 && Integer.parseInt(words.getKeyword(2)) != group.value()) {
+      return Reply.error("WRONGGROUP this replica belongs to group " + group);
+    }
+    return null;
+  }
+
+  private static ClientWatermark parseWatermark(Words words) {
+    return new ClientWatermark(
+        new HistoryId(UUID.fromString(words.getKeyword(3))),
+        Integer.parseInt(words.getKeyword(4)),
+        new LogIndex(Long.parseLong(words.getKeyword(5))));
+  }
+
+  private static Exchange executeWatermark(FrontendContext context) {
+    return Exchange.ofFutureReply(
+        context.replica().fetchWatermark().thenApply(watermark -> toReply(context, watermark)));
+  }
+
+  private static Reply toReply(FrontendContext context, Optional<Watermark> watermark) {
+    return Reply.array(
+        Reply.bulk(context.clusterId().toString()),
+        Reply.integer(context.topology().getOwnGroup().value()),
+        watermark.map(value -> Reply.bulk(value.historyId().toString())).orElse(Reply.NULL),
+        Reply.integer(watermark.map(Watermark::epoch).orElse(0)),
+        Reply.integer(watermark.map(value -> value.position().index().value()).orElse(0L)));
+  }
+}
