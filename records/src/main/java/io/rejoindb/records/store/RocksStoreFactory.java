@@ -27,6 +27,28 @@ public final class RocksStoreFactory implements StateStore.Factory {
     this.listener = listener;
   }
 
+  /** Creates a factory for tools that open or verify a store but serve no clients from it. */
+  public static RocksStoreFactory createOffline() {
+    return new RocksStoreFactory(
+        VERIFY_CACHE_BYTES,
+        0,
+        new StoreListener() {
+          @Override
+          public void onOpened(RocksStateStore store) {}
+
+          @Override
+          public void onApplied() {}
+
+          @Override
+          public void onClosing() {}
+
+          @Override
+          public void onFailure(RuntimeException failure) {
+            throw failure;
+          }
+        });
+  }
+
   @Override
   public StateStore open(Disk disk, String directory) throws IOException {
     RocksDB.loadLibrary();

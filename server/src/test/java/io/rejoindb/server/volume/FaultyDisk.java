@@ -1,0 +1,108 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.storage.AppliedState;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A local disk whose files can refuse to grow, fail a sync, or hold a sync back. */
+final class FaultyDisk implements Disk {
+  volatile boolean full;
+  volatile boolean failingSyncs;
+  volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
+  private final LocalDisk disk;
+
+  FaultyDisk(LocalDisk disk) {
+    this.disk = disk;
+  }
+
+  /** RocksDB needs the local disk itself. */
+  StateStore.Factory adaptStores(StateStore.Factory stores) {
+    return new StateStore.Factory() {
+      @Override
+      public StateStore open(Disk ignored, String directory) throws IOException {
+        return stores.open(disk, directory);
+      }
+
+      @Override
+      public AppliedState verify(Disk ignored, String directory) throws IOException {
+        return stores.verify(disk, directory);
+      }
+    };
+  }
+
+  @Override
+  public DiskFile open(String path, OpenMode mode) throws IOException {
+    DiskFile file = disk.open(path, mode);
+    return new DiskFile() {
+      @Override
+      public long size() throws IOException {
+        return file.size();
+      }
+
+      @Override
+      public void read(ByteBuffer destination, long offset) throws IOException {
+        file.read(destination, offset);
+      }
+
+      @Override
+      public void write(ByteBuffer source, long offset) throws IOException {
+        if (full && offset + source.remaining() > file.size()) {
+          throw new DiskFullException(path);
+        }
+        file.write(source, offset);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        syncGate.join();
+        if (failingSyncs) {
+          throw new IOException("injected sync failure");
+        }
+        file.sync();
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    return disk.list(directory);
+  }
+
+  @Override
+  public boolean isDirectory(String path) {
+    return disk.isDirectory(path);
+  }
+
+  @Override
+  public void createDirectory(String path) throws IOException {
+    disk.createDirectory(path);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    disk.rename(from, to);
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    disk.delete(path);
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    disk.syncDirectory(directory);
+  }
+}

@@ -1,0 +1,177 @@
+package io.rejoindb.server.volume;
+
+import static io.rejoindb.server.volume.StorageHarness.createEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk.OpenMode;
+import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ThreadedReplicaStorageTest {
+  private final List<Integer> completed = new ArrayList<>();
+  @TempDir Path directory;
+  private StorageHarness replica;
+  private ThreadedReplicaStorage storage;
+
+  @BeforeEach
+  void openStorage() throws IOException {
+    replica = new StorageHarness(directory, "replica");
+    storage = replica.storage;
+  }
+
+  @AfterEach
+  void closeStorage() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void queuedAppendsShareASyncAndWritesCompleteInOrder() throws Exception {
+    replica.disk.syncGate = new CompletableFuture<>();
+    for (int index = 1; index <= 100; index++) {
+      storage.appendEntries(createEntries(1, index, index), recordCompletion(index));
+    }
+    storage.saveState(replica.volume.getState().withVote(new Term(2), null), recordCompletion(101));
+    storage.appendEntries(createEntries(2, 99, 99), recordCompletion(102));
+    assertThat(replica.readFrom(1)).as("a read beside the pending sync").isEmpty();
+    assertThat(completed).isEmpty();
+
+    replica.disk.syncGate.complete(null);
+    replica.runUntil(() -> completed.size() == 102);
+    assertThat(completed).isSorted();
+    assertThat(storage.getMetrics().getSyncCount()).isLessThanOrEqualTo(3);
+    assertThat(replica.readFrom(98))
+        .containsExactly(createEntries(1, 98, 98).getFirst(), createEntries(2, 99, 99).getFirst());
+  }
+
+  @Test
+  void aFullDiskIsReportedAndRetriedUntilThereIsRoom() throws Exception {
+    replica.disk.full = true;
+    storage.appendEntries(createEntries(1, 1, 5000), recordCompletion(1));
+    replica.runUntil(() -> replica.notifications.contains(true));
+    assertThat(completed).isEmpty();
+
+    replica.disk.full = false;
+    replica.runUntil(() -> !completed.isEmpty());
+    assertThat(replica.notifications).containsExactly(true, false);
+    assertThat(replica.readFrom(1)).hasSize(5000);
+  }
+
+  @Test
+  void afterAFailedSyncNoCallbackRuns() throws Exception {
+    replica.disk.failingSyncs = true;
+    storage.appendEntries(createEntries(1, 1, 1), recordCompletion(1));
+    replica.runUntil(() -> !replica.notifications.isEmpty());
+    replica.disk.failingSyncs = false;
+    storage.appendEntries(createEntries(1, 1, 2), recordCompletion(2));
+    replica.close();
+    assertThat(replica.notifications.toString()).contains("injected sync failure");
+    assertThat(completed).isEmpty();
+  }
+
+  @Test
+  void corruptionThatAReadFindsIsReported() throws Exception {
+    replica.awaitDone(done -> storage.appendEntries(createEntries(1, 1, 3), done));
+    String segment = "data-1/log/" + replica.disk.list("data-1/log").getFirst();
+    try (DiskFile file = replica.disk.open(segment, OpenMode.WRITE)) {
+      file.write(ByteBuffer.wrap(new byte[] {-1}), LocalDisk.BLOCK_SIZE + 40);
+    }
+    storage.readEntries(new LogIndex(1), new LogIndex(3), 100, _ -> completed.add(1));
+    replica.runUntil(() -> !replica.notifications.isEmpty());
+    storage.setDataAsideAndClose();
+    assertThat(replica.notifications.getFirst()).isInstanceOf(CorruptDataException.class);
+    assertThat(replica.volume.getState().generations()).isEmpty();
+    assertThat(completed).isEmpty();
+  }
+
+  @Test
+  void compactionIsReported() throws Exception {
+    for (int index = 1; replica.notifications.isEmpty() && index < 10_000; index++) {
+      commit(replica, createEntries(1, index, index));
+    }
+    LogPosition base = (LogPosition) replica.notifications.getFirst();
+    assertThat(base.index().value()).isPositive();
+    assertThat(replica.readFrom(base.index().value())).isEmpty();
+  }
+
+  @Test
+  void anImageIsFetchedAndInstalledEvenIfADiscardFollowsAtOnce() throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      commit(source, createEntries(1, 1, 20));
+      source.awaitDone(done -> source.storage.appendEntries(createEntries(2, 21, 25), done));
+      commit(replica, createEntries(1, 1, 2));
+
+      storage.fetchImage(source.peer, false, _ -> completed.add(-1));
+      StagedImage image = fetchImage(source.peer).orElseThrow();
+      storage.installImage(recordCompletion(1));
+      storage.discardImage();
+      replica.runUntil(() -> !completed.isEmpty());
+
+      assertThat(completed).as("the replaced fetch has no callback").containsExactly(1);
+      assertThat(image.historyId()).isEqualTo(StorageHarness.HISTORY.id());
+      assertThat(image.log().appliedIndex().value()).isEqualTo(20);
+      commit(replica, createEntries(2, 26, 26));
+      assertThat(replica.readFrom(21)).isEqualTo(createEntries(2, 21, 26));
+    }
+  }
+
+  @Test
+  void aFetchFromADeadPeerFailsWithoutStoppingTheStorage() throws Exception {
+    StorageHarness source = new StorageHarness(directory, "source");
+    source.close();
+    assertThat(fetchImage(source.peer)).isEmpty();
+    commit(replica, createEntries(1, 1, 1));
+    assertThat(replica.notifications).isEmpty();
+  }
+
+  @Test
+  void aCorruptSourceSendsNothingAndLearnsOfItsCorruption() throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      commit(source, createEntries(1, 1, 20));
+      source.volume.exportImage(false).close();
+      String table =
+          source.disk.list("data-1/store").stream()
+              .filter(name -> name.endsWith(".sst"))
+              .findFirst()
+              .orElseThrow();
+      try (DiskFile file = source.disk.open("data-1/store/" + table, OpenMode.WRITE)) {
+        file.write(ByteBuffer.allocate(8).putLong(0, 0x0123456789abcdefL), 4);
+      }
+      assertThat(fetchImage(source.peer)).isEmpty();
+      source.runUntil(
+          () -> source.notifications.stream().anyMatch(CorruptDataException.class::isInstance));
+      assertThat(directory.resolve("replica/data-2")).doesNotExist();
+    }
+  }
+
+  private Optional<StagedImage> fetchImage(Peer source) throws InterruptedException {
+    return replica.await(result -> storage.fetchImage(source, true, result));
+  }
+
+  private Runnable recordCompletion(int number) {
+    return () -> completed.add(number);
+  }
+
+  private static void commit(StorageHarness harness, List<LogEntry> entries)
+      throws InterruptedException {
+    harness.awaitDone(done -> harness.storage.appendEntries(entries, done));
+    harness.awaitDone(done -> harness.storage.applyEntries(entries, done));
+  }
+}
