@@ -46,6 +46,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       PlacementCommand.class,
       DashboardCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      InspectCommand.class,
     })
 public final class RootCommand {
   @Option(

@@ -106,7 +106,7 @@ public final class TextFiles {
     syncDirectory(file.toAbsolutePath().resolveSibling(""));
   }
 
-  static void syncDirectory(Path directory) throws IOException {
+  public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }

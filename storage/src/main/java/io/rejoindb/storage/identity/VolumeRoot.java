@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class VolumeRoot {
   static final String DATA_PREFIX = "data-";
-  private static final String SET_ASIDE_PREFIX = "set-aside-";
+  public static final String SET_ASIDE_PREFIX = "set-aside-";
   private static final Pattern DATA_NAME = Pattern.compile(DATA_PREFIX + "(\\d{1,18})");
   private static final Logger LOGGER = LoggerFactory.getLogger(VolumeRoot.class);
 

@@ -62,6 +62,31 @@ public final class CheckpointCopier {
     return transferredBytes;
   }
 
+  /** Returns the file that the next chunk belongs to. The copy must not be complete. */
+  public ImageFile getCurrentFile() {
+    return files.get(fileIndex);
+  }
+
+  /**
+   * Returns whether the file at {@code path}, of the same size, has the current file's contents.
+   */
+  public boolean isCurrentFileAt(String path) throws IOException {
+    long sizeBytes = getCurrentFile().sizeBytes();
+    for (long start = 0; start < sizeBytes; start += chunkBytes) {
+      int byteCount = (int) Math.min(chunkBytes, sizeBytes - start);
+      if (source.readChunk(createComparingRequest(path, start, byteCount)).bytes() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Goes on to the next file, because the caller has put the current one in the directory. */
+  public void skipCurrentFile() throws IOException {
+    completedBytes += getCurrentFile().sizeBytes() - offset;
+    completeFile();
+  }
+
   /** Copies the next chunk. The copy must not be complete. */
   public void copyNextChunk() throws IOException {
     ImageFile file = files.get(fileIndex);
@@ -76,20 +101,29 @@ public final class CheckpointCopier {
       try (DiskFile copy = disk.open(path, OpenMode.WRITE)) {
         copy.sync();
       }
-      fileIndex++;
-      offset = 0;
+      completeFile();
     }
+  }
+
+  private void completeFile() throws IOException {
+    fileIndex++;
+    offset = 0;
     if (isComplete()) {
       disk.syncDirectory(directory);
     }
   }
 
+  private ChunkRequest createComparingRequest(String path, long start, int byteCount)
+      throws IOException {
+    byte[] local = new ChunkRequest(fileIndex, start, byteCount, null).readFrom(disk, path);
+    return new ChunkRequest(fileIndex, start, byteCount, Checksums.compute(ByteBuffer.wrap(local)));
+  }
+
   private void copyChunk(String path, int byteCount, boolean existsLocally) throws IOException {
-    ChunkRequest request = new ChunkRequest(fileIndex, offset, byteCount, null);
-    if (existsLocally) {
-      int localChecksum = Checksums.compute(ByteBuffer.wrap(request.readFrom(disk, path)));
-      request = new ChunkRequest(fileIndex, offset, byteCount, localChecksum);
-    }
+    ChunkRequest request =
+        existsLocally
+            ? createComparingRequest(path, offset, byteCount)
+            : new ChunkRequest(fileIndex, offset, byteCount, null);
     Chunk chunk = source.readChunk(request);
     byte[] bytes = chunk.bytes();
     boolean intact =

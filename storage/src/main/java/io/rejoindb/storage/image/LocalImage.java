@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An image that is read from a verified checkpoint directory and a log on the same disk. */
 public final class LocalImage implements ImageSource {
@@ -19,19 +20,20 @@ public final class LocalImage implements ImageSource {
 
   private final Disk disk;
   private final String directory;
-  private final LogReader log;
+  private final @Nullable LogReader log;
   private final ImageManifest manifest;
   private final Closeable cleanup;
 
   /**
    * Creates an image of the checkpoint in {@code directory} and of the {@code range} of {@code log}
-   * that follows it. {@code cleanup} runs when the image is closed.
+   * that follows it. {@code log} may be null if the range is empty. {@code cleanup} runs when the
+   * image is closed.
    */
   public LocalImage(
       Disk disk,
       String directory,
       HistoryId historyId,
-      LogReader log,
+      @Nullable LogReader log,
       LogRange range,
       Closeable cleanup)
       throws IOException {
@@ -63,7 +65,9 @@ public final class LocalImage implements ImageSource {
   @Override
   public List<LogEntry> readEntries(LogIndex firstIndex) throws IOException {
     List<LogEntry> entries =
-        log.readEntries(firstIndex, manifest.log().lastIndex(), ENTRY_READ_BYTES);
+        log == null
+            ? List.of()
+            : log.readEntries(firstIndex, manifest.log().lastIndex(), ENTRY_READ_BYTES);
     if (entries.isEmpty()) {
       throw new ImageUnavailableException("log entry " + firstIndex + " is no longer in the log");
     }

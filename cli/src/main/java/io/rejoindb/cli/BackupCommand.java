@@ -1,0 +1,68 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.cli.backup.BackupManifest;
+import io.rejoindb.cli.backup.ClusterBackup;
+import io.rejoindb.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb backup}. */
+@Command(
+    name = "backup",
+    description = {
+      "Back up a running cluster to a directory.",
+      "Copies from followers, and only the files that the previous backup there lacks. Run it again to resume after an interruption."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BackupCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The directory of this cluster's backups.")
+  Path directory;
+
+  @Option(
+      names = "--parallel",
+      defaultValue = "4",
+      paramLabel = "COUNT",
+      description = "How many groups to copy at once (default: ${DEFAULT-VALUE}).")
+  int parallelism;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "10m",
+      paramLabel = "DURATION",
+      description = "How long to retry a group (default: ${DEFAULT-VALUE}).")
+  Duration timeout;
+
+  @Override
+  public Integer call() throws IOException {
+    if (parallelism < 1) {
+      throw new ConfigException("--parallel must be at least 1, but is " + parallelism);
+    }
+    ClusterBackup.Options options =
+        new ClusterBackup.Options(parallelism, timeout, report::printProgress);
+    ClusterBackup.Result result =
+        ClusterBackup.createBackup(cluster.openClient(), directory, options);
+    BackupManifest manifest = result.manifest();
+    report.printReport(
+        result,
+        "Wrote %s: %s, %,d bytes, of which %,d were transferred."
+            .formatted(
+                directory.resolve(result.name()),
+                StatusText.formatCount(manifest.groups().size(), "group"),
+                manifest.sumFileBytes(),
+                manifest.sumTransferredBytes()));
+    return 0;
+  }
+}

@@ -1,0 +1,69 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.cli.backup.ClusterRestore;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.ClusterId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Create a cluster with a new identity from a backup.",
+      "Writes a configuration, and a volume for each data member in DIRECTORY/volumes. Start every member on its volume, and witnesses on empty ones; do not run init."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RestoreCommand implements Callable<Integer> {
+  private record Restored(ClusterId clusterId, String configFile, String volumesDirectory) {}
+
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--backup",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "One backup, or the directory of all backups to restore the latest.")
+  Path backup;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The new cluster's directory. It must not exist.")
+  Path directory;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The new cluster's name (default: the original's).")
+  @Nullable String name;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first loopback port in the new address file (default: ${DEFAULT-VALUE}).")
+  int basePort = Ports.DEFAULT_BASE_PORT;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig config =
+        ClusterRestore.restoreCluster(backup, directory, name, basePort, report::printProgress);
+    Restored restored =
+        new Restored(
+            config.getClusterId(),
+            config.getFile().toString(),
+            directory.resolve(ClusterRestore.VOLUMES_DIRECTORY).toString());
+    report.printReport(
+        restored,
+        "Restored as cluster %s.%nConfiguration: %s%nVolumes: %s%nStart every member on its volume. Do not run init."
+            .formatted(restored.clusterId(), restored.configFile(), restored.volumesDirectory()));
+    return 0;
+  }
+}

@@ -1,0 +1,86 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.image.ImageFile;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Describes a complete backup. It is written last, so a directory without one is not a backup.
+ *
+ * @param groups one for each group of {@code layout}, in order
+ */
+public record BackupManifest(
+    int format,
+    ClusterId clusterId,
+    ClusterLayout layout,
+    Instant startedAt,
+    List<GroupBackup> groups) {
+  static final int FORMAT = 1;
+  static final String FILE_NAME = "manifest.json";
+
+  /**
+   * One group's checkpoint.
+   *
+   * @param position the last entry that it holds, which is committed
+   * @param transferredBytes what was not already in the previous backup
+   */
+  public record GroupBackup(
+      GroupId group,
+      MemberName source,
+      HistoryId historyId,
+      LogPosition position,
+      long transferredBytes,
+      List<BackupFile> files) {
+    public GroupBackup {
+      requireNonNull(historyId, "history_id is missing");
+      requireNonNull(position, "position is missing");
+      files = List.copyOf(files);
+    }
+
+    Optional<BackupFile> findFile(ImageFile file) {
+      return files.stream().filter(saved -> saved.toImageFile().equals(file)).findFirst();
+    }
+  }
+
+  /** A file of a checkpoint, with its SHA-256 in hexadecimal. */
+  public record BackupFile(String name, long sizeBytes, String sha256) {
+    public BackupFile {
+      var _ = new ImageFile(name, sizeBytes); // Validates the name.
+    }
+
+    ImageFile toImageFile() {
+      return new ImageFile(name, sizeBytes);
+    }
+  }
+
+  public BackupManifest {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException(
+          "format is " + format + ", and this build reads only " + FORMAT);
+    }
+    if (!groups.stream().map(GroupBackup::group).toList().equals(layout.getGroups())) {
+      throw new IllegalArgumentException(
+          "groups must list each of the " + layout.groupCount() + " groups in order");
+    }
+  }
+
+  public long sumFileBytes() {
+    return groups.stream()
+        .flatMap(group -> group.files().stream())
+        .mapToLong(BackupFile::sizeBytes)
+        .sum();
+  }
+
+  public long sumTransferredBytes() {
+    return groups.stream().mapToLong(GroupBackup::transferredBytes).sum();
+  }
+}

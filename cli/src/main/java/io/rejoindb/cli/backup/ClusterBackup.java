@@ -1,0 +1,168 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.MemberState;
+import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Backs up a running cluster. Each group's backup is a committed prefix of its log that includes
+ * every write acknowledged before that group's turn. Groups are not synchronized with one another.
+ */
+public final class ClusterBackup {
+  /** A complete backup and its directory's name. */
+  public record Result(String name, BackupManifest manifest) {}
+
+  /**
+   * How a backup runs.
+   *
+   * @param parallelism how many groups are copied at once
+   * @param groupTimeout after how long a group's failing attempts end the backup
+   * @param progress receives one line at a time, from any thread
+   */
+  public record Options(int parallelism, Duration groupTimeout, Consumer<String> progress) {}
+
+  private final AdminClient admin;
+  private final BackupRepository repository;
+  private final ImageClient images;
+  private final Options options;
+  private final String previousName;
+  private final @Nullable BackupManifest previous;
+
+  private ClusterBackup(
+      AdminClient admin, BackupRepository repository, ImageClient images, Options options)
+      throws IOException {
+    this.admin = admin;
+    this.repository = repository;
+    this.images = images;
+    this.options = options;
+    this.previousName = repository.findLatestName().orElse("");
+    this.previous =
+        previousName.isEmpty() ? null : readPreviousManifest(repository, previousName, options);
+  }
+
+  /** Adds a backup to {@code directory}, resuming one that was interrupted. */
+  public static Result createBackup(AdminClient admin, Path directory, Options options)
+      throws IOException {
+    try (BackupRepository repository = new BackupRepository(Files.createDirectories(directory));
+        ImageClient images = new ImageClient(admin.getConfig())) {
+      return new ClusterBackup(admin, repository, images, options).copyAllGroups();
+    }
+  }
+
+  private static @Nullable BackupManifest readPreviousManifest(
+      BackupRepository repository, String name, Options options) throws IOException {
+    try {
+      return repository.readManifest(name);
+    } catch (AdminException damaged) {
+      options.progress().accept("Copying everything, because " + damaged.getMessage());
+      return null;
+    }
+  }
+
+  private Result copyAllGroups() throws IOException {
+    ClusterConfig config = admin.getConfig();
+    if (previous != null && !config.getClusterId().equals(previous.clusterId())) {
+      throw new AdminException(
+          previousName
+              + " is a backup of cluster "
+              + previous.clusterId()
+              + ", not of "
+              + config.getClusterId()
+              + "; use another directory");
+    }
+    Instant startedAt = Instant.now();
+    repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+    List<GroupBackup> groups =
+        Parallel.map(config.getLayout().getGroups(), options.parallelism(), this::backUpGroup);
+    BackupManifest manifest =
+        new BackupManifest(
+            BackupManifest.FORMAT, config.getClusterId(), config.getLayout(), startedAt, groups);
+    return new Result(repository.commitPartial(manifest), manifest);
+  }
+
+  private GroupBackup backUpGroup(GroupId group) {
+    GroupCopy copy =
+        new GroupCopy(
+            repository,
+            group,
+            previousName,
+            previous == null ? null : previous.groups().get(group.value()));
+    Poller poller = new Poller(options.groupTimeout(), options.progress());
+    LogIndex requiredIndex =
+        admin
+            .waitUntil(List.of(group), GroupStatus::available, poller)
+            .groups()
+            .getFirst()
+            .commitIndex();
+    for (int attempt = 0; ; attempt++) {
+      try {
+        // A follower that is a heartbeat behind gets a few attempts before the next one is tried.
+        MemberStatus source =
+            selectSource(admin.getGroupStatus(group), copy.previous(), attempt / 3);
+        GroupBackup backup = copyFrom(source, copy, requiredIndex);
+        options
+            .progress()
+            .accept(
+                "Group %s: position %s from %s".formatted(group, backup.position(), source.name()));
+        return backup;
+      } catch (ImageUnavailableException | CorruptDataException failure) {
+        poller.waitFor("group " + group + ": " + failure.getMessage());
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private GroupBackup copyFrom(MemberStatus source, GroupCopy copy, LogIndex requiredIndex)
+      throws IOException {
+    try (ImageSource image = images.openImage(source.name(), requireNonNull(source.address()))) {
+      if (requiredIndex.isAfter(image.getManifest().log().lastIndex())) {
+        throw new ImageUnavailableException(
+            source.name() + " has not applied index " + requiredIndex + " yet");
+      }
+      return copy.copyImage(image, source.name());
+    }
+  }
+
+  /** Prefers the previous source, since replicas do not share files, and takes the leader last. */
+  private static MemberStatus selectSource(
+      GroupStatus status, @Nullable GroupBackup previous, int round)
+      throws ImageUnavailableException {
+    List<MemberStatus> candidates =
+        status.members().stream()
+            .filter(member ->
+                !member.witness() && member.state().isProvenVoter() && member.address() != null)
+            .sorted(
+                Comparator.comparing((MemberStatus member) -> member.state() == MemberState.LEADER)
+                    .thenComparing(
+                        member -> previous == null || !member.name().equals(previous.source())))
+            .toList();
+    if (candidates.isEmpty()) {
+      throw new ImageUnavailableException("no proven voter is reachable");
+    }
+    return candidates.get(round % candidates.size());
+  }
+}

@@ -1,0 +1,106 @@
+package io.rejoindb.cli.backup;
+
+import io.rejoindb.cli.backup.BackupManifest.BackupFile;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.image.CheckpointCopier;
+import io.rejoindb.storage.image.ChunkRequest;
+import io.rejoindb.storage.image.ImageFile;
+import io.rejoindb.storage.image.ImageSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one group's image into the partial backup.
+ *
+ * @param previousName the backup that {@code previous} is part of
+ */
+record GroupCopy(
+    BackupRepository repository,
+    GroupId group,
+    String previousName,
+    @Nullable GroupBackup previous) {
+  /** Copies and verifies {@code image}, linking the files that the previous backup has. */
+  GroupBackup copyImage(ImageSource image, MemberName source) throws IOException {
+    LocalDisk disk = repository.getDisk();
+    String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group);
+    disk.createDirectory(directory);
+    deleteLinkedFiles(directory);
+    CheckpointCopier copier =
+        new CheckpointCopier(image, disk, directory, ChunkRequest.MAX_BYTE_COUNT);
+    Map<String, String> linkedHashes = new HashMap<>();
+    for (ImageFile file : image.getManifest().files()) {
+      BackupFile linked = linkIfUnchanged(copier, directory, file);
+      if (linked != null) {
+        linkedHashes.put(file.name(), linked.sha256());
+      }
+      while (!copier.isComplete() && copier.getCurrentFile().equals(file)) {
+        copier.copyNextChunk();
+      }
+    }
+    LogPosition position = RocksStoreFactory.createOffline().verify(disk, directory).position();
+    if (!position.equals(image.getManifest().log().base())) {
+      throw new CorruptDataException(
+          "the copy is at " + position + ", not at " + image.getManifest().log().base());
+    }
+    List<BackupFile> files = new ArrayList<>();
+    for (ImageFile file : ImageFile.listFiles(disk, directory)) {
+      String linkedHash = linkedHashes.get(file.name());
+      String sha256 =
+          linkedHash != null
+              ? linkedHash
+              : repository.computeSha256(Disk.join(directory, file.name()));
+      files.add(new BackupFile(file.name(), file.sizeBytes(), sha256));
+    }
+    return new GroupBackup(
+        group,
+        source,
+        image.getManifest().historyId(),
+        position,
+        copier.getTransferredBytes(),
+        files);
+  }
+
+  /** Resuming an interrupted copy writes in place, which must not reach an earlier backup. */
+  private void deleteLinkedFiles(String directory) throws IOException {
+    LocalDisk disk = repository.getDisk();
+    for (String name : disk.list(directory)) {
+      Path file = disk.resolve(Disk.join(directory, name));
+      if ((Integer) Files.getAttribute(file, "unix:nlink") > 1) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private @Nullable BackupFile linkIfUnchanged(
+      CheckpointCopier copier, String directory, ImageFile file) throws IOException {
+    LocalDisk disk = repository.getDisk();
+    BackupFile saved = previous == null ? null : previous.findFile(file).orElse(null);
+    String savedPath =
+        Disk.join(BackupRepository.getGroupDirectory(previousName, group), file.name());
+    // The comparison reads the saved file, so damage to it is not inherited.
+    if (saved == null
+        || disk.resolve(savedPath).toFile().length() != file.sizeBytes()
+        || file.sizeBytes() == 0
+        || !copier.isCurrentFileAt(savedPath)) {
+      return null;
+    }
+    Path link = disk.resolve(Disk.join(directory, file.name()));
+    Files.deleteIfExists(link);
+    Files.createLink(link, disk.resolve(savedPath));
+    copier.skipCurrentFile();
+    return saved;
+  }
+}

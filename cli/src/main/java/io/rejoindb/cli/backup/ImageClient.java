@@ -1,0 +1,57 @@
+package io.rejoindb.cli.backup;
+
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.Credentials;
+import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.server.transport.ProcessInfo;
+import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.transport.TlsSecurity;
+import io.rejoindb.server.transport.TransportSecurity;
+import io.rejoindb.server.volume.FrameConnection;
+import io.rejoindb.server.volume.RemoteImage;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** Opens replicas' images from outside the cluster, authenticated by the cluster secret. */
+final class ImageClient implements AutoCloseable {
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final EventLoop eventLoop = Channels.createEventLoop("backup-network");
+  private final PeerTransport transport;
+
+  ImageClient(ClusterConfig config) {
+    // The handshake needs a name and an address. Nothing connects back on an image connection.
+    ProcessInfo self =
+        new ProcessInfo(new MemberName("backup"), UUID.randomUUID(), new Address("localhost", 1));
+    Credentials credentials =
+        new Credentials(
+            config.getClusterId(),
+            self,
+            config.getSecrets().readClusterSecret(),
+            new SecureRandom());
+    TransportSecurity security =
+        config
+            .findTlsFiles()
+            .<TransportSecurity>map(TlsSecurity::new)
+            .orElse(TransportSecurity.PLAINTEXT);
+    transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
+  }
+
+  ImageSource openImage(MemberName name, Address address) throws ImageUnavailableException {
+    return RemoteImage.open(
+        transport.connect(Purpose.IMAGE, name, address).thenApply(FrameConnection::attach), false);
+  }
+
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
