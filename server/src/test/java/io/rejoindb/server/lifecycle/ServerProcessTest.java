@@ -1,0 +1,215 @@
+package io.rejoindb.server.lifecycle;
+
+import static io.rejoindb.server.lifecycle.InProcessCluster.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.lifecycle.InProcessCluster.Run;
+import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.transport.TestCertificates;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerProcessTest {
+  @TempDir Path directory;
+  private InProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.abortAll();
+  }
+
+  @Test
+  void handsOverLeadershipBeforeItStops() throws Exception {
+    createCluster(1, 3, 0).initialize();
+    assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+    Run leader = cluster.getRun(cluster.awaitGroup(GroupStatus::available).leader().value());
+
+    assertThat(leader.stop()).isEqualTo(ExitCode.STOPPED);
+
+    assertThat(leader.awaitEvent(ReplicaEvent.Kind.TRANSFER_STARTED)).contains("shutting down");
+    assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void waitsForTheLockAndThePortsOfItsPredecessor() throws Exception {
+    createCluster(1, 3, 0);
+    Run predecessor = cluster.start("t-0-0");
+    predecessor.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+
+    Run successor = cluster.start("t-0-0");
+
+    assertThat(successor.awaitEvent(LifecycleEvent.WAITING_FOR_LOCK))
+        .contains(Long.toString(ProcessHandle.current().pid()));
+    assertThat(successor.logLines()).hasSize(1);
+    predecessor.stop();
+    successor.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+  }
+
+  @Test
+  void leavesTheVolumeUntouchedWhileAPortIsInUse() throws Exception {
+    int peerPort = Ports.getPeerPort(createCluster(1, 3, 0).getAddress("t-0-0"));
+    Run run;
+    try (ServerSocket holder = new ServerSocket(peerPort, 1, InetAddress.getLoopbackAddress())) {
+      run = cluster.start("t-0-0");
+
+      assertThat(run.awaitEvent(LifecycleEvent.WAITING_FOR_PORT))
+          .endsWith(":" + holder.getLocalPort());
+      assertThat(cluster.getVolume("t-0-0")).isEmptyDirectory();
+    }
+    run.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+  }
+
+  @Test
+  void releasesARefusedVolumeAndStartsOnceItIsReplaced() throws Exception {
+    Path volume = Files.createDirectory(createCluster(1, 3, 0).getVolume("t-0-0"));
+    Files.writeString(volume.resolve("notes.txt"), "not a volume");
+
+    Run run = cluster.start("t-0-0");
+
+    assertThat(run.awaitEvent(LifecycleEvent.VOLUME_REFUSED)).contains("notes.txt");
+    try (LocalDisk disk = LocalDisk.lock(volume)) {
+      assertThat(disk.list(LocalDisk.ROOT)).containsExactly("notes.txt");
+    }
+    replaceByEmptyDirectory(volume);
+    run.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+  }
+
+  @Test
+  void exitsWhenItsVolumeIsReplacedAndNeverWritesToTheNewOne() throws Exception {
+    Run run = createCluster(1, 3, 0).start("t-0-0");
+    run.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+
+    replaceByEmptyDirectory(cluster.getVolume("t-0-0"));
+
+    assertThat(run.awaitExit()).isEqualTo(ExitCode.VOLUME_FAILED);
+    assertThat(cluster.getVolume("t-0-0")).isEmptyDirectory();
+  }
+
+  @Test
+  void exitsWhenAReplacementSupersedesIt() throws Exception {
+    createCluster(2, 3, 1).initialize();
+
+    for (String name : List.of("t-0-1", "t-witness-0")) {
+      Run zombie = cluster.getRun(name);
+      cluster.start(name, directory.resolve("new-" + name), cluster.findFreeAddress());
+
+      assertThat(zombie.awaitExit()).as(name).isEqualTo(ExitCode.SUPERSEDED);
+      cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);
+    }
+  }
+
+  @Test
+  void recoversAWriteThatOnlyTwoExchangedVolumesHold() throws Exception {
+    createCluster(1, 5, 0).initialize();
+    List<String> rolledBack = List.of("t-0-2", "t-0-3", "t-0-4");
+    for (String name : rolledBack) {
+      copyDirectory(cluster.getVolume(name), directory.resolve("copy-" + name));
+    }
+    assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.abortAll();
+
+    cluster.start("t-0-0", cluster.getVolume("t-0-1"), null).awaitEvent(LifecycleEvent.LOG_OFFERED);
+    cluster.start("t-0-1", cluster.getVolume("t-0-0"), null).awaitEvent(LifecycleEvent.LOG_OFFERED);
+    rolledBack.forEach(name -> cluster.start(name, directory.resolve("copy-" + name), null));
+
+    assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void rejoinsWithoutExitingAfterAForcedRecovery() throws Exception {
+    createCluster(1, 5, 1).initialize();
+    assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.abortAll();
+    for (String name : List.of("t-0-2", "t-0-3", "t-0-4")) {
+      replaceByEmptyDirectory(cluster.getVolume(name));
+    }
+    cluster.startAll();
+    cluster.awaitGroup(
+        group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+
+    new ForcedRecovery(cluster.getAdmin()).recoverGroup(GROUP, InProcessCluster.createPoller());
+
+    cluster.awaitGroup(GroupStatus::healthy);
+    cluster.getRun("t-witness-0").awaitEvent(LifecycleEvent.HISTORY_REPLACED);
+    assertThat(Stream.of("t-0-0", "t-0-1").flatMap(name -> cluster.getRun(name).logLines().stream()))
+        .anyMatch(line -> line.contains("event=" + LifecycleEvent.HISTORY_REPLACED));
+    assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void formsAGroupOverTlsAndReloadsTheCertificates() throws Exception {
+    Path tlsDirectory = directory.resolve("tls");
+    var files = TestCertificates.writeFiles(tlsDirectory);
+    Map<String, Object> settings =
+        Map.of(
+            "tls.enabled", true,
+            "tls.certificate_file", files.certificateFile().toString(),
+            "tls.private_key_file", files.privateKeyFile().toString(),
+            "tls.ca_file", files.caFile().toString());
+    cluster = new InProcessCluster(directory, new ClusterLayout("t", 1, 3, 0), settings);
+
+    cluster.initialize();
+    TestCertificates.writeFiles(tlsDirectory);
+
+    cluster.getRun("t-0-0").awaitEvent(LifecycleEvent.CERTIFICATES_RELOADED);
+  }
+
+  @Test
+  void explainsAnInvalidNameOrAddressAndCreatesNothing() throws Exception {
+    createCluster(1, 3, 0);
+
+    Run unknownName = cluster.start("t-7-0");
+    Run noAddress = cluster.start("t-0-9");
+
+    assertThat(unknownName.awaitExit()).isEqualTo(ExitCode.INVALID_CONFIGURATION);
+    assertThat(unknownName.logLines()).singleElement().asString().contains("t-7-0 is not a member");
+    assertThat(noAddress.awaitExit()).isEqualTo(ExitCode.INVALID_CONFIGURATION);
+    assertThat(noAddress.logLines()).singleElement().asString().contains("--listen");
+    assertThat(cluster.getVolume("t-7-0")).doesNotExist();
+  }
+
+  private InProcessCluster createCluster(int groupCount, int groupSize, int witnessCount)
+      throws IOException {
+    ClusterLayout layout = new ClusterLayout("t", groupCount, groupSize, witnessCount);
+    cluster = new InProcessCluster(directory, layout, Map.of());
+    return cluster;
+  }
+
+  private static boolean hasNoLag(GroupStatus group) {
+    return group.members().stream()
+        .allMatch(member -> member.witness() || Long.valueOf(0).equals(member.lagEntryCount()));
+  }
+
+  private static void replaceByEmptyDirectory(Path volume) throws IOException {
+    Files.move(volume, volume.resolveSibling("old-" + volume.getFileName()));
+    Files.createDirectory(volume);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
