@@ -20,6 +20,7 @@ import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.core.CoreObserver;
+import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.gossip.Gossip;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.GroupView;
@@ -32,6 +33,7 @@ import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,7 @@ final class DataMember implements Member {
   private final RecordService records;
   private final Topology topology;
   private final Gossip gossip;
+  private final Frontend frontend;
 
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
@@ -70,6 +73,7 @@ final class DataMember implements Member {
             node.getAddress(),
             node.getAddressBook()::findAddress);
     gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
+    frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
   }
 
   private static RecordOptions createRecordOptions(ClusterConfig config) {
@@ -77,6 +81,14 @@ final class DataMember implements Member {
         new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
     return RecordOptions.createDefault(
         RecordOptions.createDefault().blockCacheBytes(), tokenPolicy);
+  }
+
+  @Override
+  public List<PortListener> getRequiredListeners() {
+    ListenAddresses addresses = node.getListenAddresses();
+    return List.of(
+        new PortListener(
+            addresses.getSocketAddress(addresses.listenAddress().port()), frontend::bind));
   }
 
   @Override
@@ -125,6 +137,7 @@ final class DataMember implements Member {
   public void drainClients(Duration timeout) {
     if (!drained) {
       drained = true;
+      awaitQuietly(frontend.drain(timeout), timeout.multipliedBy(2));
       awaitQuietly(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
     }
   }

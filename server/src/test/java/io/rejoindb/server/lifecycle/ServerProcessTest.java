@@ -7,9 +7,8 @@ import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
-import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.lifecycle.InProcessCluster.Run;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -144,14 +143,14 @@ class ServerProcessTest {
       replaceByEmptyDirectory(cluster.getVolume(name));
     }
     cluster.startAll();
-    cluster.awaitGroup(
-        group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+    cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
 
     new ForcedRecovery(cluster.getAdmin()).recoverGroup(GROUP, InProcessCluster.createPoller());
 
     cluster.awaitGroup(GroupStatus::healthy);
     cluster.getRun("t-witness-0").awaitEvent(LifecycleEvent.HISTORY_REPLACED);
-    assertThat(Stream.of("t-0-0", "t-0-1").flatMap(name -> cluster.getRun(name).logLines().stream()))
+    assertThat(
+            Stream.of("t-0-0", "t-0-1").flatMap(name -> cluster.getRun(name).logLines().stream()))
         .anyMatch(line -> line.contains("event=" + LifecycleEvent.HISTORY_REPLACED));
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
   }

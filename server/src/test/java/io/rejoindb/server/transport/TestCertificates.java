@@ -33,7 +33,9 @@ public final class TestCertificates {
 
     TlsFiles files =
         new TlsFiles(
-            directory.resolve("tls.crt"), directory.resolve("tls.key"), directory.resolve("ca.crt"));
+            directory.resolve("tls.crt"),
+            directory.resolve("tls.key"),
+            directory.resolve("ca.crt"));
     String certificate = formatPem("CERTIFICATE", keyStore.getCertificate("test").getEncoded());
     byte[] key = keyStore.getKey("test", PASSWORD.toCharArray()).getEncoded();
     Files.writeString(files.privateKeyFile(), formatPem("PRIVATE KEY", key));
