@@ -37,6 +37,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerCommand.WitnessCommand.class,
       InitCommand.class,
       StatusCommand.class,
+      BenchCommand.class,
+      CheckCommand.class,
       DeclareLostCommand.class,
       ForceRecoverCommand.class,
       SafeToStopCommand.class,
@@ -64,7 +66,12 @@ public final class RootCommand {
   private RootCommand() {}
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new RootCommand())
+    return configure(new CommandLine(new RootCommand()));
+  }
+
+  /** Gives {@code commandLine} the value syntax and error handling of {@code rejoindb}. */
+  public static CommandLine configure(CommandLine commandLine) {
+    return commandLine
         .registerConverter(Duration.class, createConverter(Quantities::parseDuration))
         .registerConverter(Address.class, createConverter(Ports::parseAddress))
         .registerConverter(

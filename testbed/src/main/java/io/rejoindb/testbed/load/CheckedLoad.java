@@ -71,7 +71,7 @@ public final class CheckedLoad implements AutoCloseable {
     requests = new RequestFactory(workload, sampler, keys.keyCount(), sourceId);
     recorder = new LoadRecorder(layout.groupCount(), options.seriesInterval());
     history = new HistoryWriter(historyFile, sourceId);
-    executor = new RequestExecutor(sender, keys, history, recorder);
+    executor = new RequestExecutor(sender, keys, requests, history, recorder);
   }
 
   /** Starts load with exactly-once writes through {@code client}, which stays open. */

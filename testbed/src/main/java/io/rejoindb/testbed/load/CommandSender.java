@@ -17,6 +17,13 @@ public interface CommandSender {
      * @param outcome {@link Outcome#NOT_APPLIED} or {@link Outcome#UNKNOWN}
      */
     void onFailure(Outcome outcome, String reason);
+
+    /**
+     * Records the present attempt of a write as having an unknown outcome, and returns a command
+     * that writes a new value to the same key in its place. This lets a system without idempotency
+     * tokens retry, while every write in the history still takes effect at most once.
+     */
+    byte[][] replaceUnknownWrite();
   }
 
   /** Sends {@code command}, whose first argument after the name is a key. */

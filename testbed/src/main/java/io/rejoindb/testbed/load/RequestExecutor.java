@@ -10,7 +10,11 @@ import java.util.function.Consumer;
 
 /** Sends requests, and records each result in the history and in the measurements. */
 record RequestExecutor(
-    CommandSender sender, KeySpace keys, HistoryWriter history, LoadRecorder recorder) {
+    CommandSender sender,
+    KeySpace keys,
+    RequestFactory requests,
+    HistoryWriter history,
+    LoadRecorder recorder) {
 
   /** Sends {@code request} now, and passes its outcome to {@code listener} once it is recorded. */
   void execute(Request request, Consumer<Outcome> listener) {
@@ -33,10 +37,10 @@ record RequestExecutor(
   }
 
   private final class Completion implements CommandSender.Callback {
-    private final Request request;
-    private final long invocationNanos;
     private final LoadRecorder.PendingRequest measurement;
     private final Consumer<Outcome> listener;
+    private Request request;
+    private long invocationNanos;
 
     Completion(
         Request request,
@@ -72,11 +76,24 @@ record RequestExecutor(
       complete(outcome, request.action(), HistoryClock.getNanos());
     }
 
+    @Override
+    public byte[][] replaceUnknownWrite() {
+      long nowNanos = HistoryClock.getNanos();
+      appendOperation(Outcome.UNKNOWN, request.action(), nowNanos);
+      request = requests.createWrite(request.keyIndex());
+      invocationNanos = nowNanos;
+      return request.command();
+    }
+
     private void complete(Outcome outcome, Action action, long nowNanos) {
+      appendOperation(outcome, action, nowNanos);
+      listener.accept(outcome);
+    }
+
+    private void appendOperation(Outcome outcome, Action action, long nowNanos) {
       history.append(
           new Operation(
               keys.getKeyId(request.keyIndex()), invocationNanos, nowNanos, outcome, action));
-      listener.accept(outcome);
     }
   }
 }

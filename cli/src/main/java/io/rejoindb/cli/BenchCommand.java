@@ -1,0 +1,153 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.client.RejoinException;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.testbed.bench.BenchException;
+import io.rejoindb.testbed.bench.BenchResult;
+import io.rejoindb.testbed.bench.Benchmark;
+import io.rejoindb.testbed.bench.LocalBenchCluster;
+import io.rejoindb.testbed.bench.Scenario;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.LocalOptions;
+import io.rejoindb.testbed.load.ClientSender;
+import io.rejoindb.testbed.load.ClusterClients;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb bench}. */
+@Command(
+    name = "bench",
+    description = "Measure a cluster under load, and check every answer.",
+    footer = "%nExits with 1 if the history has a violation.",
+    sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BenchCommand implements Callable<Integer> {
+  private static final int CORES_PER_CLIENT_THREAD = 8;
+  private static final int MAX_DEFAULT_CLIENT_THREAD_COUNT = 4;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The cluster.toml of a running cluster (default: start a temporary one).")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Of a temporary cluster (default: 1).")
+  @Nullable Integer groupCount;
+
+  @Option(
+      names = "--witnesses",
+      paramLabel = "N",
+      description = "Per group of a temporary cluster (default: as for 'config create').")
+  @Nullable Integer witnessCount;
+
+  @Mixin BenchOptions options;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "After which a request counts as failed (default: 10s).")
+  Duration timeout = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--client-threads",
+      paramLabel = "N",
+      description = "The client's I/O threads (default: ${DEFAULT-VALUE} on this machine).")
+  int clientThreadCount =
+      Math.clamp(
+          Runtime.getRuntime().availableProcessors() / CORES_PER_CLIENT_THREAD,
+          1,
+          MAX_DEFAULT_CLIENT_THREAD_COUNT);
+
+  @Option(
+      names = "--no-exactly-once",
+      description = "Send writes without RJ.ONCE, and never repeat one whose outcome is unknown.")
+  boolean skipsTokens;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (clientThreadCount < 1 || timeout.isZero()) {
+      throw new ConfigException("--client-threads and --timeout must be positive");
+    }
+    if (configFile == null) {
+      ClusterLayout layout = createLayout();
+      return options.execute(
+          "RejoinDB", layout.groupCount(), benchmark -> runOnTemporaryCluster(benchmark, layout));
+    }
+    if (groupCount != null || witnessCount != null || options.scenario != Scenario.STEADY) {
+      throw new ConfigException(
+          "--config cannot be combined with --groups, --witnesses or --scenario");
+    }
+    ClusterConfig config = ClusterConfig.load(configFile);
+    return options.execute(
+        "RejoinDB",
+        config.getLayout().groupCount(),
+        benchmark -> {
+          try (RejoinClient client = connectClient(config)) {
+            return benchmark.runSteady(new ClientSender(client, !skipsTokens), config.getLayout());
+          }
+        });
+  }
+
+  private ClusterLayout createLayout() {
+    try {
+      return new ClusterLayout(
+          "orders",
+          Objects.requireNonNullElse(groupCount, 1),
+          ClusterLayout.DEFAULT_GROUP_SIZE,
+          Objects.requireNonNullElse(witnessCount, ClusterLayout.DEFAULT_WITNESSES_PER_GROUP));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private BenchResult runOnTemporaryCluster(Benchmark benchmark, ClusterLayout layout)
+      throws IOException, InterruptedException {
+    LocalOptions localOptions =
+        LocalOptions.create(Launcher.getCurrent(), benchmark.scratchDirectory().resolve("cluster"))
+            .withProxiedGroups(options.scenario == Scenario.LEADER_PARTITION ? 1 : 0);
+    benchmark.progress().accept("Starting " + layout.getAllProcesses().size() + " processes");
+    try (LocalCluster cluster = LocalCluster.create(layout, localOptions, Map.of())) {
+      cluster.startAll();
+      cluster.initialize();
+      try (RejoinClient client = connectClient(cluster.getConfig())) {
+        var benchCluster = new LocalBenchCluster(cluster);
+        BenchResult result =
+            benchmark.runScenario(new ClientSender(client, !skipsTokens), benchCluster);
+        benchCluster.checkNoProcessCrashed();
+        return result;
+      }
+    }
+  }
+
+  /** Sends one read, so that a wrong address or credential is an error and not a measurement. */
+  private RejoinClient connectClient(ClusterConfig config) {
+    RejoinClient client =
+        ClusterClients.createBuilder(config, null)
+            .timeout(timeout)
+            .ioThreadCount(clientThreadCount)
+            .build();
+    try {
+      client.execute(Commands.exists("bench"));
+      return client;
+    } catch (RejoinException e) {
+      client.close();
+      throw new BenchException("the cluster does not serve: " + e.getMessage());
+    }
+  }
+}
