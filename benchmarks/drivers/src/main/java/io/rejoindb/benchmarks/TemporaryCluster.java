@@ -1,0 +1,27 @@
+package io.rejoindb.benchmarks;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.LocalOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Starts RejoinDB for an experiment. */
+public final class TemporaryCluster {
+  private TemporaryCluster() {}
+
+  /** Starts and initializes one group of five, with {@code witnessCount} witnesses. */
+  public static LocalCluster start(Path directory, int witnessCount)
+      throws IOException, InterruptedException {
+    LocalCluster cluster =
+        LocalCluster.create(
+            new ClusterLayout("orders", 1, ClusterLayout.DEFAULT_GROUP_SIZE, witnessCount),
+            LocalOptions.create(Launcher.getCurrent(), directory),
+            Map.of());
+    cluster.startAll();
+    cluster.initialize();
+    return cluster;
+  }
+}

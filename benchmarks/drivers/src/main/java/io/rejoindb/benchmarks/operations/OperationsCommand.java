@@ -1,0 +1,144 @@
+package io.rejoindb.benchmarks.operations;
+
+import io.rejoindb.benchmarks.TemporaryCluster;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.testbed.bench.BenchException;
+import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.load.ClusterClients;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClusterClient;
+import redis.clients.jedis.UnifiedJedis;
+
+/** Times one request at a time, and prints a Markdown table. */
+@Command(
+    name = "operations",
+    description = "Time each operation through the Java client and through Jedis.")
+public final class OperationsCommand implements Callable<Integer> {
+  private static final List<Integer> VALUE_SIZES = List.of(100, 1 << 10, 1 << 20);
+  private static final int SMALL_ROW_COUNT = 10;
+  private static final int FILLER_BYTES = 100;
+  private static final int FILL_BATCH_SIZE = 2_000;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "Per row of the table (default: 2s).")
+  Duration duration = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description = "Rows in the large partition (default: ${DEFAULT-VALUE}).")
+  int largeRowCount = 1_000_000;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("operations-");
+    try (LocalCluster cluster =
+            TemporaryCluster.start(directory, ClusterLayout.DEFAULT_WITNESSES_PER_GROUP);
+        RejoinClient client = ClusterClients.createBuilder(cluster.getConfig(), null).build();
+        UnifiedJedis jedis = connectJedis(cluster)) {
+      System.out.println(
+          "| Operation | Rows | Value bytes | Java p50 / p99 ms | Jedis p50 / p99 ms |");
+      System.out.println("| --- | --- | --- | --- | --- |");
+      timePartition(client, jedis, "{warm-up}", SMALL_ROW_COUNT, FILLER_BYTES);
+      for (int rowCount : List.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT))) {
+        String partition = "{rows-" + rowCount + "}";
+        writeRows(client, partition, 0, rowCount, FILLER_BYTES);
+        for (int valueSize : VALUE_SIZES) {
+          timePartition(client, jedis, partition, rowCount, valueSize).forEach(System.out::println);
+        }
+      }
+    } finally {
+      Directories.deleteTree(directory);
+    }
+    return 0;
+  }
+
+  /** Gives the last rows {@code valueSize} bytes, and returns one table row for each operation. */
+  private List<String> timePartition(
+      RejoinClient client, UnifiedJedis jedis, String partition, int rowCount, int valueSize) {
+    writeRows(client, partition, rowCount - SMALL_ROW_COUNT, rowCount, valueSize);
+    int pageSize = Math.min(SMALL_ROW_COUNT, Math.ceilDiv(MAX_PAGE_BYTES, valueSize));
+    return TimedOperation.createAll(client, jedis, partition, createValue(valueSize), pageSize)
+        .stream()
+        .map(operation ->
+            String.format(
+                Locale.ROOT,
+                "| %s | %,d | %,d | %s |",
+                operation.name(),
+                rowCount,
+                valueSize,
+                timeOperation(operation)))
+        .toList();
+  }
+
+  /** Alternates between the clients, so that both see the same noise. */
+  private String timeOperation(TimedOperation operation) {
+    var javaNanos = new Histogram(2);
+    var stockNanos = new Histogram(2);
+    long endNanos = System.nanoTime() + duration.toNanos();
+    do {
+      javaNanos.recordValue(timeCall(operation.name(), operation.javaCall()));
+      stockNanos.recordValue(timeCall(operation.name(), operation.stockCall()));
+    } while (System.nanoTime() - endNanos < 0);
+    return formatPercentiles(javaNanos) + " | " + formatPercentiles(stockNanos);
+  }
+
+  private static long timeCall(String name, BooleanSupplier call) {
+    long startNanos = System.nanoTime();
+    if (!call.getAsBoolean()) {
+      throw new BenchException(name + " returned an unexpected answer");
+    }
+    return System.nanoTime() - startNanos;
+  }
+
+  private static String formatPercentiles(Histogram nanos) {
+    return String.format(
+        Locale.ROOT,
+        "%.2f / %.2f",
+        nanos.getValueAtPercentile(50) / 1e6,
+        nanos.getValueAtPercentile(99) / 1e6);
+  }
+
+  private static void writeRows(
+      RejoinClient client, String partition, int startRow, int endRow, int valueSize) {
+    for (int batchStart = startRow; batchStart < endRow; batchStart += FILL_BATCH_SIZE) {
+      IntStream.range(batchStart, Math.min(batchStart + FILL_BATCH_SIZE, endRow))
+          .mapToObj(row -> "%s:row:%08x".formatted(partition, row))
+          .map(key -> client.submit(Commands.set(key, createValue(valueSize))))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private static byte[] createValue(int size) {
+    byte[] value = new byte[size];
+    ThreadLocalRandom.current().nextBytes(value);
+    return value;
+  }
+
+  private static UnifiedJedis connectJedis(LocalCluster cluster) {
+    Address seed = cluster.getAddresses().getAddress(cluster.getLocalNames().getFirst());
+    return RedisClusterClient.create(new HostAndPort(seed.host(), seed.port()));
+  }
+}
