@@ -32,6 +32,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "%nRun 'rejoindb COMMAND --help' for a command's options.",
     versionProvider = RootCommand.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
       ConfigCommand.class,
       ServerCommand.ReplicaCommand.class,
       ServerCommand.WitnessCommand.class,
@@ -41,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckCommand.class,
       DeclareLostCommand.class,
       ForceRecoverCommand.class,
+      SchedulerCommand.class,
       SafeToStopCommand.class,
       RollingRestartCommand.class,
       MoveLeaderCommand.class,

@@ -85,13 +85,20 @@ final class BootstrapFile implements AutoCloseable {
     lockChannel.close();
   }
 
-  private void load() {
-    Contents contents;
+  static boolean isUnspent(Path file) {
+    return Files.exists(file) && Boolean.FALSE.equals(readContents(file).spent());
+  }
+
+  private static Contents readContents(Path file) {
     try {
-      contents = Json.parse(TextFiles.readText(file), Contents.class);
+      return Json.parse(TextFiles.readText(file), Contents.class);
     } catch (IllegalArgumentException e) {
       throw new AdminException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private void load() {
+    Contents contents = readContents(file);
     if (contents.format() != FORMAT || contents.spent() == null || contents.groups() == null) {
       throw new AdminException(file + " is not a bootstrap file of format " + FORMAT);
     }

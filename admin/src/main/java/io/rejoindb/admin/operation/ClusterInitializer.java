@@ -50,6 +50,13 @@ public final class ClusterInitializer {
   }
 
   /**
+   * Returns whether the cluster has an unspent bootstrap file, so that init has yet to complete.
+   */
+  public static boolean isPending(AdminClient client) {
+    return BootstrapFile.isUnspent(client.getConfig().getBootstrapFile());
+  }
+
+  /**
    * Waits for the replicas, creates every group, spends the bootstrap file, and waits until every
    * group serves.
    *

@@ -12,6 +12,7 @@ public final class Links {
   private record Link(Address source, Address destination) {}
 
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Address> isolatedAddresses = ConcurrentHashMap.newKeySet();
 
   Links() {}
 
@@ -24,15 +25,18 @@ public final class Links {
     }
   }
 
-  /** Cuts or restores both directions between {@code address} and each of {@code others}. */
-  public void setIsolated(Address address, Iterable<Address> others, boolean isCut) {
-    for (Address other : others) {
-      setCut(address, other, isCut);
-      setCut(other, address, isCut);
+  /** Cuts or restores both directions between {@code address} and every other process. */
+  public void setIsolated(Address address, boolean isIsolated) {
+    if (isIsolated) {
+      isolatedAddresses.add(address);
+    } else {
+      isolatedAddresses.remove(address);
     }
   }
 
   boolean isCut(Address source, Address destination) {
-    return !cutLinks.isEmpty() && cutLinks.contains(new Link(source, destination));
+    return isolatedAddresses.contains(source)
+        || isolatedAddresses.contains(destination)
+        || cutLinks.contains(new Link(source, destination));
   }
 }

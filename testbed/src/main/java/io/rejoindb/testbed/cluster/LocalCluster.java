@@ -118,6 +118,14 @@ public final class LocalCluster implements AutoCloseable {
     return getLayout().getAllProcesses().stream().filter(this::isLocal).toList();
   }
 
+  /** Returns the groups that have a member or witness on this machine. */
+  public List<GroupId> getLocalGroups() {
+    return getLocalNames().stream()
+        .flatMap(name -> getLayout().getGroupsOf(name).stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns the latest process of {@code name}, which may have exited. */
   public ServerProcess getProcess(MemberName name) {
     return requireNonNull(latestProcesses.get(name), () -> name + " was never started here");
@@ -137,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
         getLayout().getGroupsOf(name).getFirst().value() < options.proxiedGroupCount();
     ServerProcess previous = latestProcesses.get(name);
     if (previous != null && previous.isAlive()) {
-      previous.markReplaced();
+      previous.expectExit();
     }
     ServerProcess process =
         starter.startProcess(
@@ -158,6 +166,19 @@ public final class LocalCluster implements AutoCloseable {
 
   public void startAll() throws IOException, InterruptedException {
     start(getLocalNames());
+  }
+
+  /** Waits until every process has its ports and volume, and throws if another one holds them. */
+  public void waitUntilVolumesOpen() throws IOException {
+    for (MemberName name : getLocalNames()) {
+      getProcess(name)
+          .waitForEvent(
+              "GENERATION_OPENED",
+              TIMEOUT,
+              "WAITING_FOR_PORT",
+              "WAITING_FOR_LOCK",
+              "VOLUME_REFUSED");
+    }
   }
 
   /** Runs the one-time {@code init}, and waits until every member is a voter. */

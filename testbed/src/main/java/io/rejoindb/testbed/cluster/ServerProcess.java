@@ -131,12 +131,22 @@ public final class ServerProcess {
     return containsEvent(readLog(), kind);
   }
 
-  /** Waits for an event of {@code kind}, and throws if the process exits without one. */
-  public void waitForEvent(String kind, Duration timeout) throws IOException {
+  /**
+   * Waits for an event of {@code kind}. Throws if the process exits without one, or first logs one
+   * of {@code failureKinds}.
+   */
+  public void waitForEvent(String kind, Duration timeout, String... failureKinds)
+      throws IOException {
     Poller poller = new Poller(timeout, _ -> {});
-    for (boolean wasAlive = true; !hasLoggedEvent(kind); wasAlive = isAlive()) {
-      if (!wasAlive && !hasLoggedEvent(kind)) {
-        throw new IOException(this + " exited with " + process.exitValue() + " before " + kind);
+    while (true) {
+      boolean wasAlive = isAlive();
+      String log = readLog();
+      if (containsEvent(log, kind)) {
+        return;
+      }
+      if (!wasAlive || Stream.of(failureKinds).anyMatch(other -> containsEvent(log, other))) {
+        String lastLine = log.substring(log.stripTrailing().lastIndexOf('\n') + 1).strip();
+        throw new IOException(this + " did not reach " + kind + "; its last line is: " + lastLine);
       }
       poller.waitFor("the event " + kind + " of " + this);
     }
@@ -161,8 +171,8 @@ public final class ServerProcess {
     return Optional.of(wasRebuilt ? Treatment.REBUILT : Treatment.ADMITTED);
   }
 
-  /** Records that a replacement has started, after which this process should exit by itself. */
-  void markReplaced() {
+  /** Records that this process has a reason to exit by itself, such as a replacement. */
+  public void expectExit() {
     isExitExpected = true;
   }
 

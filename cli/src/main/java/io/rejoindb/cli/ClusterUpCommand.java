@@ -1,0 +1,135 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.ClusterInitializer;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.testbed.cluster.ExitCleanup;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.LocalOptions;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code rejoindb cluster up}. */
+@Command(
+    name = "up",
+    description = "Run a cluster on this machine until Ctrl-C. A second run reopens its data.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ClusterUpCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "The number of replica groups (default: ${DEFAULT-VALUE}).")
+  int groupCount = 1;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description = "Holds the configuration, volumes and logs (default: ${DEFAULT-VALUE}).")
+  Path directory = Path.of("rejoindb-data");
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The first loopback port; each process takes three (default: ${DEFAULT-VALUE}).")
+  int basePort = Ports.DEFAULT_BASE_PORT;
+
+  @Mixin LocalLayoutOptions layoutOptions;
+  @Mixin ReportOptions report;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
+    ClusterConfig config =
+        Files.exists(configFile)
+            ? ClusterConfig.load(configFile)
+            : ConfigCreator.createCluster(
+                directory, layoutOptions.createLayout(groupCount), basePort);
+    LocalCluster cluster =
+        LocalCluster.open(config, LocalOptions.create(Launcher.getCurrent(), directory));
+    Address seed = cluster.getAddresses().getAddress(cluster.getLocalNames().getFirst());
+    checkUnchanged("--groups", config.getLayout().groupCount());
+    checkUnchanged("--group-size", config.getLayout().groupSize());
+    checkUnchanged("--witnesses", config.getLayout().witnessesPerGroup());
+    checkUnchanged("--base-port", seed.port());
+    try (ExitCleanup _ = new ExitCleanup(() -> stopCluster(cluster))) {
+      startCluster(cluster);
+      report.printReport(
+          Map.of("config", config.getFile().toString(), "seed_address", seed),
+          """
+          The cluster is ready. Ctrl-C stops it.
+            redis-cli -c -h %s -p %d
+            rejoindb status --config %s
+          """
+              .formatted(seed.host(), seed.port(), configFile));
+      waitForAllExits(cluster.getAllProcesses());
+      return 1;
+    }
+  }
+
+  private void checkUnchanged(String optionName, int existingValue) {
+    OptionSpec option = spec.commandLine().getParseResult().matchedOption(optionName);
+    if (option != null && option.<Integer>getValue() != existingValue) {
+      throw new ConfigException(
+          "the cluster in %s has %s %d; omit the option, or use another --directory"
+              .formatted(directory, optionName, existingValue));
+    }
+  }
+
+  private void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    report.printProgress(
+        "Starting %d processes; their logs are in %s."
+            .formatted(cluster.getLocalNames().size(), directory.resolve("logs")));
+    cluster.startAll();
+    cluster.waitUntilVolumesOpen();
+    Poller poller = report.createPoller(Duration.ofMinutes(10));
+    if (ClusterInitializer.isPending(cluster.getAdmin())) {
+      ClusterInitializer.initialize(cluster.getAdmin(), poller);
+    }
+    cluster.getAdmin().waitUntil(cluster.getLocalGroups(), GroupStatus::healthy, poller);
+  }
+
+  /** Restarts nothing, so that a user can kill and restart single processes by hand. */
+  private void waitForAllExits(List<ServerProcess> processes) {
+    CompletableFuture.allOf(
+            processes.stream()
+                .map(process -> process.getHandle().onExit().thenRun(() -> reportExit(process)))
+                .toArray(CompletableFuture[]::new))
+        .join();
+  }
+
+  private void reportExit(ServerProcess process) {
+    if (process.hasCrashed()) {
+      report.printProgress(process + " has exited.");
+    }
+  }
+
+  private static void stopCluster(LocalCluster cluster) throws IOException {
+    try (cluster) {
+      cluster.stopAll();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

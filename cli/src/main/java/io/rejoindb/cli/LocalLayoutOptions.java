@@ -1,0 +1,30 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
+import picocli.CommandLine.Option;
+
+/** The shape of the groups of a cluster that a command creates on this machine. */
+final class LocalLayoutOptions {
+  private static final String CLUSTER_NAME = "orders";
+
+  @Option(
+      names = "--group-size",
+      paramLabel = "3|5|7",
+      description = "Data members per group (default: ${DEFAULT-VALUE}).")
+  int groupSize = ClusterLayout.DEFAULT_GROUP_SIZE;
+
+  @Option(
+      names = "--witnesses",
+      paramLabel = "0|1|2",
+      description = "Witnesses per group (default: ${DEFAULT-VALUE}).")
+  int witnessesPerGroup = ClusterLayout.DEFAULT_WITNESSES_PER_GROUP;
+
+  ClusterLayout createLayout(int groupCount) {
+    try {
+      return new ClusterLayout(CLUSTER_NAME, groupCount, groupSize, witnessesPerGroup);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    }
+  }
+}
