@@ -78,6 +78,10 @@ public enum FaultKind {
     return causesDamage && scope == Scope.GROUP;
   }
 
+  public boolean appliesToWitness() {
+    return scope == Scope.MEMBER;
+  }
+
   public boolean needsProxies() {
     return scope == Scope.LINK;
   }

@@ -147,11 +147,11 @@ public final class FaultPlanner {
 
   private Optional<List<MemberName>> drawMembers(
       FaultKind kind, MemberName member, List<GroupId> idleGroups, int damageLimit) {
+    if (layout.isWitness(member) && !kind.appliesToWitness()) {
+      return Optional.empty();
+    }
     if (kind.scope == Scope.MEMBER) {
       return Optional.of(List.of(member));
-    }
-    if (layout.isWitness(member)) {
-      return Optional.empty();
     }
     GroupId group = layout.getGroupsOf(member).getFirst();
     List<MemberName> groupMembers = shuffle(layout.getMembers(group));
