@@ -103,7 +103,6 @@ public final class LocalBenchCluster implements BenchCluster {
   }
 
   private void setIsolated(ServerProcess process, boolean isIsolated) {
-    List<Address> addresses = getLayout().getAllProcesses().stream().map(this::getAddress).toList();
-    cluster.getLinks().setIsolated(process.getAddress(), addresses, isIsolated);
+    cluster.getLinks().setIsolated(process.getAddress(), isIsolated);
   }
 }
