@@ -9,7 +9,9 @@ import io.rejoindb.records.RecordPipeline;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,18 +22,18 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter
     implements RecordPipeline.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-  private static final int MAX_QUEUED_COUNT = 4_096;
-  private static final int MAX_QUEUED_REQUEST_BYTES = 8 << 20;
+  private static final long MOVE_TIMEOUT_MILLIS = 100;
 
   private final FrontendContext context;
   private final Channel channel;
   private final ClientState client;
   private final RequestReader reader;
   private final ReplyWriter writer;
+  private final FlowControl flowControl;
 
   private ConnectionLoop loop;
   private RequestRouter router;
-  private long reservedBytes;
+  private @Nullable ScheduledFuture<?> moveTimer;
   private long receivedBytes;
   private long lastProgressNanos = System.nanoTime();
   private boolean hasReceivedCommand;
@@ -48,6 +50,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     reader = new RequestReader(client);
     writer = new ReplyWriter(channel, context.memoryBudget(), this::onSent);
+    flowControl = new FlowControl(channel, client, reader, writer);
     router = new RequestRouter(context, loop, client, this);
   }
 
@@ -76,7 +79,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (!isMoving) {
       lastProgressNanos = System.nanoTime();
       readRequests();
-      updateFlowControl();
+      flowControl.applyLimits();
     }
   }
 
@@ -116,7 +119,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   /** Closes the connection if it has kept counted memory without sending or receiving. */
   void closeIfStalled() {
     long stallNanos = System.nanoTime() - lastProgressNanos;
-    if (reservedBytes > 0 && stallNanos > context.options().stallTimeout().toNanos()) {
+    if (flowControl.hasReservation() && stallNanos > context.options().stallTimeout().toNanos()) {
       loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_EVICTED, 1);
       channel.close();
     }
@@ -181,19 +184,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
           .loops()
           .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
     }
-    updateFlowControl();
+    flowControl.applyLimits();
     if (client.isQuitting && writer.isIdle()) {
       channel.close();
     } else if (shouldMove() && writer.isIdle() && router.isIdle()) {
       moveToLoop(context.loops().chooseLoop(client.id));
+    } else if (shouldMove() && writer.getUnsentBytes() > 0 && moveTimer == null) {
+      moveTimer =
+          channel.eventLoop().schedule(this::advance, MOVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   /** Decodes requests as far as the limits allow, and returns whether there was one. */
   private boolean readRequests() {
     int commandCount = 0;
-    boolean mayRead = reader.hasInput() && !shouldMove();
-    while (mayRead && !client.isQuitting && hasQueueCapacity()) {
+    boolean mayRead = reader.hasInput() && !isPausedForMove();
+    while (mayRead && !client.isQuitting && flowControl.hasQueueCapacity()) {
       Exchange exchange = reader.readExchange(lastProgressNanos, loop.getMetrics());
       if (exchange == null) {
         break;
@@ -224,26 +230,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private boolean hasQueueCapacity() {
-    if (client.role == null) {
-      return writer.getQueuedCount() == 0 && writer.getUnsentBytes() == 0;
-    }
-    long queuedBytes = writer.getQueuedRequestBytes();
-    return queuedBytes < MemoryBudget.ALLOWANCE_BYTES
-        || (queuedBytes < MAX_QUEUED_REQUEST_BYTES
-            && writer.getQueuedCount() < MAX_QUEUED_COUNT
-            && !context.memoryBudget().isExhausted());
-  }
-
-  private void updateFlowControl() {
-    long usedBytes =
-        reader.getBufferedBytes() + writer.getQueuedRequestBytes() + writer.getUnsentBytes();
-    reservedBytes = context.memoryBudget().updateReservation(reservedBytes, usedBytes);
-    if (channel.config().isAutoRead() == reader.hasInput()) {
-      channel.config().setAutoRead(!reader.hasInput());
-    }
-  }
-
   private void onSent() {
     lastProgressNanos = System.nanoTime();
     if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
@@ -258,7 +244,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         && client.role != null;
   }
 
+  /** The pause ends if the client takes no replies: it may be blocked in sending a pipeline. */
+  private boolean isPausedForMove() {
+    return shouldMove() && (moveTimer == null || moveTimer.getDelay(TimeUnit.NANOSECONDS) > 0);
+  }
+
   private void moveToLoop(ConnectionLoop target) {
+    if (moveTimer != null) {
+      moveTimer.cancel(false);
+      moveTimer = null;
+    }
     isMoving = true;
     channel.config().setAutoRead(false);
     router.close();
@@ -291,6 +286,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
     reader.discardInput();
     writer.discardReplies();
-    reservedBytes = context.memoryBudget().updateReservation(reservedBytes, 0);
+    flowControl.releaseReservation();
   }
 }

@@ -63,6 +63,8 @@ final class CommandInterpreter {
 
   private Exchange rejectUnknown(Words words) {
     String name = words.getKeyword(0);
+    // A web page can make a browser send HTTP to a loopback port. Its body must not be executed.
+    client.isQuitting |= name.equals("post") || name.equals("host:");
     if (!LocalCommandTable.isContainer(name)) {
       return rejectCommand(Errors.createUnknownCommand(words.values()));
     }

@@ -67,7 +67,7 @@ final class RequestReader {
     } catch (RespProtocolException e) {
       metrics.addCount(FrontendCounter.PROTOCOL_ERRORS, 1);
       client.isQuitting = true;
-      exchange = Exchange.ofReply(Reply.error("ERR Protocol error: " + e.getMessage()));
+      exchange = Exchange.ofReply(Reply.error("ERR " + e.getMessage()));
     }
     exchange.stampArrival(client.version, nowNanos, commandBytes);
     return exchange;

@@ -1,0 +1,147 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResourceLimitsTest extends FrontendTestBase {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  @Test
+  void refusesOversizedValueAtItsHeaderAndStaysUsable() throws IOException {
+    startLeader();
+    int length = (8 << 20) + 1;
+
+    client.sendRaw("*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$" + length + "\r\n");
+    assertThat(client.receive()).contains("exceeds the limit of 8388608");
+
+    client.sendRaw("x".repeat(length) + "\r\nGET b\r\n");
+    assertThat(client.receive()).isEqualTo("nil");
+  }
+
+  @Test
+  void answersEarlierRequestsBeforeClosingOnMalformedInput() throws IOException {
+    startLeader();
+
+    client.sendRaw("SET b 1\r\nNOSUCH x\r\n*1\r\n#3\r\n");
+
+    assertThat(client.receive(3))
+        .containsExactly(
+            "OK",
+            "-ERR unknown command 'NOSUCH', with args beginning with: 'x' ",
+            "-ERR Protocol error: expected '$', got '#'");
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void boundsMemoryOfSlowReaderAndLosesNoReply() throws IOException {
+    startLeader();
+    String value = "v".repeat(256 << 10);
+    client.call("SET b " + value);
+
+    client.send(Collections.nCopies(1_000, "GET b").toArray(String[]::new));
+    RespSocket observer = server.connect();
+    await().until(() -> getReservedBytes(observer) > 16 << 20);
+
+    for (int replyIndex = 0; replyIndex < 1_000; replyIndex++) {
+      assertThat(getReservedBytes(observer)).isLessThan(40 << 20);
+      assertThat(client.receive().length()).isEqualTo(value.length());
+    }
+    await().until(() -> getReservedBytes(observer) == 0);
+  }
+
+  @Test
+  void servesSmallRequestsWhileMemoryIsExhaustedAndEvictsTheStalledConnection() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofSeconds(2), 10, 1 << 20, 1), false);
+    server.replica.startServing();
+    String largeSet = "SET b " + "x".repeat(100_000);
+    client.call("SET b 0");
+
+    server.connect().sendRaw("*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$4000000\r\nstalled");
+    await().until(() -> getReservedBytes(client) > 1 << 20);
+
+    var replies = client.callAll(largeSet, "INCR b");
+    assertThat(replies.getFirst()).startsWith("-NOTAPPLIED overload");
+    assertThat(replies.getLast()).isEqualTo("1");
+    await().until(() -> client.call(largeSet).equals("OK"));
+    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isOne();
+  }
+
+  @Test
+  void refusesConnectionsBeyondTheLimit() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 1, 1 << 20, 1), false);
+
+    assertThat(server.connect().receive()).isEqualTo("-ERR max number of clients reached");
+    assertThat(client.call("PING")).isEqualTo("PONG");
+  }
+
+  @Test
+  void keepsOrderOfLongPipelineWhileConnectionMovesToWorkerLoop() throws IOException {
+    startLeader();
+    int commandCount = 50_000;
+
+    client.send(
+        IntStream.range(0, commandCount)
+            .mapToObj(i -> i % 2 == 0 ? "INCR b" : "GET b")
+            .toArray(String[]::new));
+
+    assertThat(client.receive(commandCount))
+        .isEqualTo(
+            IntStream.range(0, commandCount).mapToObj(i -> Integer.toString(i / 2 + 1)).toList());
+    assertThat(Thread.getAllStackTraces().keySet())
+        .anyMatch(thread -> thread.getName().startsWith("client-"));
+  }
+
+  @Test
+  void servesClientThatReadsOnlyAfterSendingItsWholePipeline() throws IOException {
+    startLeader();
+    String value = "v".repeat(100_000);
+
+    client.send(Collections.nCopies(250, "ECHO " + value).toArray(String[]::new));
+
+    assertThat(client.receive(250)).containsOnly(value);
+  }
+
+  @Test
+  void ignoresBodyOfHttpRequest() throws IOException {
+    startLeader();
+
+    client.sendRaw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET b 1\r\n");
+
+    assertThat(client.receive()).startsWith("-ERR unknown command 'POST'");
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+    assertThat(server.connect().call("GET b")).isEqualTo("nil");
+  }
+
+  @Test
+  void holdsAndThenServesManyConnections() throws IOException {
+    startFollower();
+    List<RespSocket> sockets = new ArrayList<>();
+    while (sockets.size() < 400) {
+      sockets.add(server.connect());
+      sockets.getLast().send("INCR b");
+    }
+    await().until(() -> server.getCount(FrontendCounter.HOLDS) == sockets.size());
+
+    server.replica.startServing();
+
+    List<String> replies = new ArrayList<>();
+    for (RespSocket socket : sockets) {
+      replies.add(socket.receive());
+    }
+    assertThat(replies).doesNotHaveDuplicates().contains("1", "400");
+  }
+
+  private static long getReservedBytes(RespSocket socket) throws IOException {
+    return Long.parseLong(socket.call("INFO memory").replaceAll("[^0-9]", ""));
+  }
+}

@@ -1,0 +1,162 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.rejoindb.consensus.port.ProposalCallback;
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest extends FrontendTestBase {
+  private static final String MOVED_TO_NEW_LEADER = "-MOVED 3300 127.0.0.1:7003";
+
+  @Test
+  void answersPipelineInOrderAndRedirectsOnlyOtherGroupsKeys() throws IOException {
+    startLeader();
+
+    assertThat(
+            client.callAll(
+                "GET b", "SET b 1", "GET b", "GET a", "PING", "INCR b", "MGET b c", "GET b"))
+        .containsExactly(
+            "nil",
+            "OK",
+            "1",
+            "-MOVED 15495 127.0.0.1:7009",
+            "PONG",
+            "2",
+            "-CROSSSLOT Keys in request don't hash to the same slot",
+            "2");
+  }
+
+  @Test
+  void holdsRequestsUntilAnotherLeaderServesAndThenRedirectsToIt() throws IOException {
+    startFollower();
+    client.send("SET b 1", "PING", "GET b", "DBSIZE");
+    waitUntilHolding();
+
+    server.setLeader("orders-0-1");
+
+    assertThat(client.receive(4))
+        .containsExactly(
+            MOVED_TO_NEW_LEADER, "PONG", MOVED_TO_NEW_LEADER, "-MOVED 0 127.0.0.1:7003");
+    assertThat(client.call("CLUSTER SLOTS"))
+        .startsWith("[[0, 8191, [127.0.0.1, 7003,")
+        .contains("7000");
+  }
+
+  @Test
+  void executesHeldRequestsWhenItBecomesLeader() throws IOException {
+    startFollower();
+    client.send("SET b 1", "INCR b", "GET b");
+    waitUntilHolding();
+
+    server.replica.startServing();
+
+    assertThat(client.receive(3)).containsExactly("OK", "2", "2");
+  }
+
+  @Test
+  void refusesAfterHoldTimeoutRatherThanRedirectToItself() throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    server.setLeader("orders-0-0");
+
+    assertThat(client.call("SET b 1"))
+        .isEqualTo(
+            "-NOTAPPLIED no leader of group 0 served within 50 ms; orders-0-0 waits for a test");
+
+    server.replica.startServing();
+    assertThat(client.call("GET b")).isEqualTo("nil");
+  }
+
+  @Test
+  void redirectsWritesThatCanNeverCommit() throws IOException {
+    startLeaderWithUncommitted("SET b 1", "SET b 2");
+
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+
+    assertThat(client.receive(2)).containsOnly(MOVED_TO_NEW_LEADER);
+  }
+
+  @Test
+  void neverRedirectsWriteWhoseOutcomeIsUnknown() throws IOException {
+    startLeaderWithUncommitted("INCR b");
+
+    server.replica.stopServing(ProposalCallback::onOutcomeUnknown);
+    server.setLeader("orders-0-1");
+
+    assertThat(client.receive()).startsWith("-UNKNOWNOUTCOME ");
+    assertThat(client.call("GET b")).isEqualTo(MOVED_TO_NEW_LEADER);
+  }
+
+  @Test
+  void keepsOrderOfWritesThroughManyEndedSessions() throws IOException {
+    startLeader();
+
+    for (int round = 0; round < 200; round++) {
+      client.send("APPEND b x", "APPEND b y");
+      server.replica.stopCommitting();
+      client.send("APPEND b z");
+      server.replica.stopServing(ProposalCallback::onNotApplied);
+      server.replica.startServing();
+      client.send("APPEND b -");
+    }
+
+    assertThat(client.receive(800)).map(Integer::parseInt).isSorted().doesNotHaveDuplicates();
+    assertThat(client.call("GET b")).isEqualTo("xyz-".repeat(200));
+  }
+
+  @Test
+  void keepsRedirectingWhileDrainingAndThenCloses() throws IOException {
+    startFollower();
+    client.send("GET b");
+    waitUntilHolding();
+
+    var drained = server.frontend.drain(Duration.ofMinutes(1));
+    server.setLeader("orders-0-1");
+
+    assertThat(client.receive()).isEqualTo(MOVED_TO_NEW_LEADER);
+    assertThat(drained).succeedsWithin(Duration.ofSeconds(30));
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void answersUnfinishedRequestsWhenDrainTimesOut() throws IOException {
+    startLeaderWithUncommitted("SET b 1", "GET b");
+
+    server.frontend.drain(Duration.ZERO);
+
+    assertThat(client.receive()).startsWith("-UNKNOWNOUTCOME ");
+    assertThat(client.receive()).startsWith("-NOTAPPLIED ");
+  }
+
+  @Test
+  void keepsLastLeaderInSlotMapDuringElection() throws IOException {
+    startFollower();
+    server.setLeader("orders-0-2");
+    server.clearLeader();
+
+    assertThat(client.call("CLUSTER NODES").lines())
+        .hasSize(6)
+        .anyMatch(line ->
+            line.matches("[0-9a-f]{40} 127.0.0.1:7006@7007 master - 0 0 2 connected 0-8191"))
+        .anyMatch(
+            line -> line.matches("[0-9a-f]{40} 127.0.0.1:7000@7001 myself,slave [0-9a-f]{40} .*"))
+        .anyMatch(line -> line.endsWith("connected 8192-16383"));
+  }
+
+  private void startLeaderWithUncommitted(String... commands) throws IOException {
+    startLeader();
+    server.replica.stopCommitting();
+    client.send(commands);
+    await().until(server.replica::hasUncommittedProposal);
+  }
+
+  private void waitUntilHolding() {
+    await().until(() -> server.getCount(FrontendCounter.HOLDS) > 0);
+  }
+}

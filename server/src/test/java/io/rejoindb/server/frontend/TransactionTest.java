@@ -1,0 +1,87 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.port.ProposalCallback;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransactionTest extends FrontendTestBase {
+  @BeforeEach
+  void start() throws IOException {
+    startLeader();
+  }
+
+  @Test
+  void interleavesRepliesOfLocalAndDataCommands() throws IOException {
+    assertThat(client.callAll("MULTI", "SET b 1", "PING", "INCR b", "EXEC"))
+        .containsExactly("OK", "QUEUED", "QUEUED", "QUEUED", "[OK, PONG, 2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOSUCH", "GET", "GET a", "LPUSH b x", "WATCH b", "MULTI", "HELLO 3"})
+  void abortsAfterRefusedCommand(String command) throws IOException {
+    var replies = client.callAll("MULTI", "SET b 1", command, "EXEC", "GET b");
+
+    assertThat(replies.get(2)).startsWith("-");
+    assertThat(replies.get(3)).startsWith("-EXECABORT");
+    assertThat(replies.get(4)).isEqualTo("nil");
+  }
+
+  @Test
+  void refusesKeysOfTwoSlots() throws IOException {
+    assertThat(client.callAll("MULTI", "SET b 1", "SET c 1", "EXEC").getLast())
+        .startsWith("-CROSSSLOT");
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void abortsOnlyIfWatchedKeyChanged() throws IOException {
+    assertThat(client.callAll("WATCH b", "MULTI", "SET b 1", "EXEC")).endsWith("[OK]");
+
+    client.call("WATCH b");
+    server.connect().call("SET b 2");
+
+    assertThat(client.callAll("MULTI", "SET b 3", "EXEC", "GET b")).endsWith("nil", "2");
+  }
+
+  @Test
+  void abortsIfLeadershipChangedSinceWatch() throws IOException {
+    client.call("WATCH b");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.replica.startServing();
+
+    assertThat(client.callAll("MULTI", "SET b 1", "EXEC", "GET b")).endsWith("nil", "nil");
+  }
+
+  @Test
+  void keepsLaterWatchWhenPipelinedTransactionHadUnwatch() throws IOException {
+    client.callAll("MULTI", "SET b 1", "UNWATCH", "EXEC", "WATCH b");
+    server.connect().call("SET b 2");
+
+    assertThat(client.callAll("MULTI", "SET b 3", "EXEC")).endsWith("nil");
+  }
+
+  @Test
+  void redirectsWholeTransactionAtExec() throws IOException {
+    client.callAll("MULTI", "SET b 1");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+
+    assertThat(client.callAll("INCR b", "EXEC", "EXEC"))
+        .containsExactly("QUEUED", "-MOVED 3300 127.0.0.1:7003", "-ERR EXEC without MULTI");
+  }
+
+  @Test
+  void refusesOversizedTransaction() throws IOException {
+    String largeSet = "SET b " + "x".repeat(6 << 20);
+
+    var replies = client.callAll("MULTI", largeSet, largeSet, largeSet, "EXEC");
+
+    assertThat(replies.get(3)).startsWith("-ERR the transaction exceeds");
+    assertThat(replies.get(4)).startsWith("-EXECABORT");
+  }
+}
