@@ -18,6 +18,7 @@ import com.alipay.sofa.jraft.util.RpcFactoryHelper;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One member of a SOFAJRaft group, with a synchronous log and ReadIndex reads. */
@@ -49,7 +50,7 @@ public final class JraftServer {
         new JraftServer(
             JRaftUtils.getPeerId(arguments[1]),
             arguments[2],
-            Path.of(arguments[3]),
+            Files.createDirectories(Path.of(arguments[3])),
             Integer.parseInt(arguments[4]));
     try (var listener =
         new ServerSocket(Integer.parseInt(arguments[0]), 0, InetAddress.getLoopbackAddress())) {
