@@ -127,6 +127,11 @@ public final class Settings {
           Timing.DEFAULT.warmUpTime(),
           "How long a process runs before it is preferred as a new leader.");
 
+  public static final Setting<Boolean> BALANCE_LEADERS =
+      register(
+          Setting.ofBoolean(
+              "leaders.balance", true, "Move leaders to machines that have at least two fewer."));
+
   public static final Setting<Duration> TOKEN_WINDOW =
       register(
           Setting.ofDuration(

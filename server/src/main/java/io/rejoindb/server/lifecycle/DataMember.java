@@ -18,6 +18,7 @@ import io.rejoindb.records.RecordService;
 import io.rejoindb.records.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.ExitCode;
+import io.rejoindb.server.balance.LeaderBalancer;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.core.CoreObserver;
 import io.rejoindb.server.frontend.Frontend;
@@ -94,6 +95,9 @@ final class DataMember implements Member {
   @Override
   public void onPortsBound() {
     gossip.start();
+    if (node.getConfig().get(Settings.BALANCE_LEADERS)) {
+      new LeaderBalancer(node, topology).start();
+    }
   }
 
   @Override

@@ -52,7 +52,7 @@ final class WitnessMember implements Member {
     return new OpenVolume() {
       @Override
       public void setDataAside() {
-        // Opening the volume reads all of it, finds the corruption again and sets the data aside.
+        // A witness reads its volume only while opening it, and that sets corrupt data aside.
       }
 
       @Override

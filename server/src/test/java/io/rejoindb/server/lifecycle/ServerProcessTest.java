@@ -2,11 +2,15 @@ package io.rejoindb.server.lifecycle;
 
 import static io.rejoindb.server.lifecycle.InProcessCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.admin.operation.ClusterInitializer;
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.server.ExitCode;
@@ -153,6 +157,27 @@ class ServerProcessTest {
             Stream.of("t-0-0", "t-0-1").flatMap(name -> cluster.getRun(name).logLines().stream()))
         .anyMatch(line -> line.contains("event=" + LifecycleEvent.HISTORY_REPLACED));
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void movesALeaderAwayFromAMachineThatHasTwo() throws Exception {
+    ClusterLayout layout = new ClusterLayout("t", 2, 3, 0);
+    cluster = new InProcessCluster(directory, layout, Map.of("timing.warm_up_time", "1s"));
+    for (MemberName name : layout.getAllProcesses()) {
+      String host = name.value().endsWith("-2") ? "localhost" : "127.0.0.1";
+      Address address = new Address(host, cluster.getAddress(name.value()).port());
+      cluster.start(name.value(), cluster.getVolume(name.value()), address);
+    }
+
+    ClusterInitializer.initialize(cluster.getAdmin(), InProcessCluster.createPoller());
+
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(cluster.getAdmin().getStatus().groups())
+                .allMatch(GroupStatus::available)
+                .filteredOn(group -> group.leader().value().endsWith("-2"))
+                .hasSize(1));
   }
 
   @Test

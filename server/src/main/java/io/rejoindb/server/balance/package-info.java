@@ -1,0 +1,2 @@
+/** Spreads the leaders of all groups over the machines, without a coordinator. */
+package io.rejoindb.server.balance;
