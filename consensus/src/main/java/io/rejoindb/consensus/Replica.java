@@ -65,7 +65,7 @@ public final class Replica {
     router = new MessageRouter(context, member);
   }
 
-  /** Starts a pass. */
+  /** Starts a pass. It may be repeated within the pass, so that a stall is noticed sooner. */
   public void setTime(long nowNanos) {
     member.beginPass(nowNanos);
   }

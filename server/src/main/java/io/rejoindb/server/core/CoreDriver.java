@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives one {@link Replica} in passes. The first event starts a pass and queues its end behind the
  * event loop's current work, so all messages and tasks of one loop iteration share one flush.
- * Confined to the event loop.
+ * The core gets the time before each event and before the flush, so that it also notices a pause
+ * that began within a pass. Confined to the event loop.
  */
 final class CoreDriver implements PeerListener {
   private final EventLoop eventLoop;
@@ -60,8 +61,8 @@ final class CoreDriver implements PeerListener {
       if (!inPass) {
         inPass = true;
         eventLoop.execute(endPassTask);
-        current.setTime(System.nanoTime());
       }
+      current.setTime(System.nanoTime());
       event.accept(current);
       return true;
     } catch (RuntimeException | Error failure) {
@@ -100,6 +101,7 @@ final class CoreDriver implements PeerListener {
       return;
     }
     try {
+      replica.setTime(System.nanoTime());
       armTimer(replica.flush());
       afterFlush.run();
     } catch (RuntimeException | Error failure) {
