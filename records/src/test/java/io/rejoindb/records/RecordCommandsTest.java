@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +83,7 @@ class RecordCommandsTest extends ServingFixture {
     assertThat(readPageRows("RJ.RANGE {large}")).hasSize(2);
   }
 
-  /** Scans let RocksDB merge runs of tombstones, which must never hide a later or earlier row. */
+  /** Scans remember runs of tombstones, which must never hide a row that is written later. */
   @Test
   void rangeStaysCorrectWhileRowsAreDeletedAndInsertedAgain() {
     Random random = new Random(1);
@@ -100,6 +103,38 @@ class RecordCommandsTest extends ServingFixture {
           .map(row -> format(getElements(row).getFirst()))
           .isEqualTo((isReverse ? model.descendingSet() : model).stream().limit(300).toList());
     }
+  }
+
+  /** One row moves through a partition and leaves tombstones, while other connections scan. */
+  @ParameterizedTest
+  @ValueSource(strings = {"RJ.RANGE {q}", "RJ.RANGE {q} REVERSE"})
+  void concurrentRangeAlwaysFindsAMovingRow(String range) {
+    client.call("SET {q}50000 v");
+    AtomicBoolean isDone = new AtomicBoolean();
+    Runnable scanRepeatedly =
+        () -> {
+          TestConnection reader = leader.connect();
+          do {
+            assertThat(getElements(getElements(reader.execute(splitWords(range))).get(1)))
+                .hasSize(1);
+          } while (!isDone.get());
+        };
+    List<CompletableFuture<Void>> readers =
+        Stream.generate(
+                () -> CompletableFuture.runAsync(scanRepeatedly, task -> new Thread(task).start()))
+            .limit(2)
+            .toList();
+    Random random = new Random(1);
+    int position = 50000;
+    for (int round = 0; round < 300; round++) {
+      List<String> moves = new ArrayList<>();
+      for (int step = random.nextInt(-4, 5), count = 0; count < 100; count++, position += step) {
+        moves.add("RENAME {q}" + position + " {q}" + (position + step));
+      }
+      assertThat(callAll(moves.size(), moves::get)).containsOnly("OK");
+    }
+    isDone.set(true);
+    readers.forEach(CompletableFuture::join);
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 
 /** A scan of RocksDB. It is bounded, so it never skips tombstones outside its range. */
 final class RocksCursor implements RowCursor {
@@ -20,6 +21,7 @@ final class RocksCursor implements RowCursor {
   private final RowRange range;
   private final ScanOrder order;
   private boolean isStarted;
+  private boolean hasHitSkipLimit;
 
   private RocksCursor(RocksDB database, ReadOptions options, RowRange range, ScanOrder order) {
     this.range = range;
@@ -30,10 +32,20 @@ final class RocksCursor implements RowCursor {
     iterator = database.newIterator(options);
   }
 
-  /** Opens a scan of {@code snapshot}, or of the latest state if that is null. */
-  static RowCursor open(
-      RocksDB database, @Nullable Snapshot snapshot, RowRange range, ScanOrder order) {
-    return new RocksCursor(database, new ReadOptions().setSnapshot(snapshot), range, order);
+  /**
+   * Opens a scan of {@code snapshot}, or of the latest state if that is null.
+   *
+   * @param maxSkippedCount the number of consecutive tombstones at which it gives up; 0 for none
+   */
+  static RocksCursor open(
+      RocksDB database,
+      @Nullable Snapshot snapshot,
+      RowRange range,
+      ScanOrder order,
+      int maxSkippedCount) {
+    ReadOptions options =
+        new ReadOptions().setSnapshot(snapshot).setMaxSkippableInternalKeys(maxSkippedCount);
+    return new RocksCursor(database, options, range, order);
   }
 
   /** Opens a scan of all rows that leaves the block cache alone. */
@@ -66,8 +78,17 @@ final class RocksCursor implements RowCursor {
       iterator.status();
       return false;
     } catch (RocksDBException failure) {
+      hasHitSkipLimit = failure.getStatus().getCode() == Status.Code.Incomplete;
+      if (hasHitSkipLimit) {
+        return false;
+      }
       throw RocksFailures.translateUnchecked(failure);
     }
+  }
+
+  /** Returns whether {@link #advance} gave up on tombstones before the end of the range. */
+  boolean hasHitSkipLimit() {
+    return hasHitSkipLimit;
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.rejoindb.records.store;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -64,12 +61,8 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private static ColumnFamilyOptions createFamilyOptions() {
-    // These have no setter in the Java binding.
-    Properties properties = new Properties();
-    // A scan that passes a run of tombstones replaces it by one range tombstone.
-    properties.setProperty("min_tombstones_for_range_conversion", "128");
-    properties.setProperty("memtable_max_range_deletions", "256");
-    return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+    return new ColumnFamilyOptions()
+        .setMemtableMaxRangeDeletions(256)
         .setWriteBufferSize(MIN_MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(4)
         .setMemtablePrefixBloomSizeRatio(0.02)

@@ -20,7 +20,6 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** The applied state, in RocksDB. Its write-ahead log is off: the consensus log takes that role. */
@@ -34,7 +33,7 @@ public final class RocksStateStore implements StateStore {
   private final LocalDisk disk;
   private final RocksDB database;
   private final RocksOptions options;
-  private final RowCache cache;
+  private final RowSource source;
   private final StoreListener listener;
   private final DigestRegistry digests;
   private final WriteRateTuner tuner;
@@ -60,7 +59,7 @@ public final class RocksStateStore implements StateStore {
     this.database = database;
     this.options = options;
     this.appliedState = appliedState;
-    this.cache = cache;
+    source = new RowSource(database, cache, new GapIndex(database));
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
     tuner = new WriteRateTuner(database);
@@ -103,16 +102,14 @@ public final class RocksStateStore implements StateStore {
   private void applyBatch(List<LogEntry> entries, boolean endsWithMarker) throws IOException {
     AppliedState nextState = appliedState.advance(entries);
     byte[] encoded = encodeBatch(entries, AppliedStateRow.createChange(nextState));
-    boolean isStored = false;
-    cache.beginWrite(encoded, BATCH_HEADER_SIZE, database.getLatestSequenceNumber() + 1);
-    try (WriteBatch batch = new WriteBatch(encoded)) {
-      database.write(writeOptions, batch);
-      publishSequence(database.getLatestSequenceNumber());
-      isStored = true;
+    try {
+      source.writeBatch(
+          writeOptions,
+          encoded,
+          BATCH_HEADER_SIZE,
+          () -> publishSequence(database.getLatestSequenceNumber()));
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
-    } finally {
-      cache.finishWrite(isStored);
     }
     if (endsWithMarker) {
       digests.addMarker(nextState.position().index());
@@ -157,12 +154,13 @@ public final class RocksStateStore implements StateStore {
 
   /** Empties the cache of hot rows, and turns it on or off. */
   public void setCacheEnabled(boolean isEnabled) {
-    cache.reset(isEnabled);
+    source.cache().reset(isEnabled);
+    source.gaps().clear();
   }
 
   /** Returns the present state as far as it is cached. Reads throw {@link CacheMissException}. */
   public RowReader getCachedRows() {
-    return new CachedRows(cache, visibleSequence.get());
+    return new CachedRows(source.cache(), visibleSequence.get());
   }
 
   /** Returns a reader each of whose reads sees the latest state. The caller holds a lease. */
@@ -170,13 +168,12 @@ public final class RocksStateStore implements StateStore {
     return new RowReader() {
       @Override
       public byte @Nullable [] getValue(RowKey key) {
-        return RowSnapshot.readThroughCache(
-            database, latestOptions, cache, key, visibleSequence.get());
+        return source.readValue(latestOptions, key, visibleSequence.get());
       }
 
       @Override
       public RowCursor openCursor(RowRange range, ScanOrder order) {
-        return RocksCursor.open(database, null, range, order);
+        return source.openCursor(null, range, order);
       }
     };
   }
@@ -187,7 +184,7 @@ public final class RocksStateStore implements StateStore {
     if (lease == null) {
       return null;
     }
-    RowSnapshot snapshot = new RowSnapshot(database, cache, lease);
+    RowSnapshot snapshot = new RowSnapshot(source, lease);
     // The snapshot may include a write that the apply thread has yet to publish. A later read from
     // the cache must not see an older state.
     publishSequence(snapshot.getSequence());

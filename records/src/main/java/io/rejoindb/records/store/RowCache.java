@@ -1,6 +1,5 @@
 package io.rejoindb.records.store;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,13 +102,12 @@ final class RowCache {
     }
   }
 
-  /** Records the changes, from {@code offset} on, that RocksDB will store at {@code sequence}. */
-  void beginWrite(byte[] batch, int offset, long sequence) {
-    ByteBuffer changes = ByteBuffer.wrap(batch).position(offset);
+  /** Records the {@code changes} that RocksDB is about to store at {@code sequence}. */
+  void beginWrite(ChangeReader changes, long sequence) {
     lock.lock();
     try {
       latestWriteSequence = sequence;
-      while (stripes != null && changes.hasRemaining()) {
+      while (stripes != null && changes.advance()) {
         applyChange(stripes, changes, sequence);
       }
     } finally {
@@ -134,34 +132,22 @@ final class RowCache {
     }
   }
 
-  private void applyChange(Stripes current, ByteBuffer changes, long sequence) {
-    byte tag = changes.get();
-    byte[] keyBytes = new byte[RowChange.readLength(changes)];
-    changes.get(keyBytes);
-    int length = tag == EntryPayload.TAG_DELETE ? 0 : RowChange.readLength(changes);
-    int offset = changes.position();
-    changes.position(offset + length);
-    RowKey key = new RowKey(keyBytes);
-    if (tag == EntryPayload.TAG_DELETE_RANGE) {
-      if (new RowChange(tag, key, null).isFamilyDeletion()) {
-        clear();
-      }
+  private void applyChange(Stripes current, ChangeReader changes, long sequence) {
+    RowChange header = changes.getHeader();
+    if (header.isFamilyDeletion()) {
+      clear();
+    }
+    if (header.isRange()) {
       return;
     }
-    current.writeSequences[key.hashCode() & (STRIPE_COUNT - 1)] = sequence;
-    Node node = nodes.get(key);
-    if (node == null) {
-      return;
-    }
-    if (length > MAX_VALUE_BYTES) {
+    current.writeSequences[header.key().hashCode() & (STRIPE_COUNT - 1)] = sequence;
+    Node node = nodes.get(header.key());
+    if (node != null && changes.getOperandLength() > MAX_VALUE_BYTES) {
       // The node stays in the eviction queue, and counts, until its turn comes.
-      nodes.remove(key);
-    } else if (tag == EntryPayload.TAG_DELETE) {
-      updateNode(node, null, sequence);
-    } else {
-      byte[] value = new byte[length];
-      changes.get(offset, value);
-      updateNode(node, value, sequence);
+      nodes.remove(header.key());
+    } else if (node != null) {
+      updateNode(
+          node, header.tag() == EntryPayload.TAG_PUT ? changes.copyOperand() : null, sequence);
     }
   }
 

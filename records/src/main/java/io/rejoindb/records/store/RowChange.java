@@ -43,18 +43,6 @@ record RowChange(byte tag, RowKey key, byte @Nullable [] operand) {
     }
   }
 
-  /** Reads the variable-length integer that precedes a string. */
-  static int readLength(ByteBuffer source) {
-    int length = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = source.get();
-      length |= (next & 0x7f) << shift;
-      if (next >= 0) {
-        return length;
-      }
-    }
-  }
-
   private static int getStringSize(byte[] string) {
     int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(string.length | 1);
     return Math.ceilDiv(bitCount, 7) + string.length;

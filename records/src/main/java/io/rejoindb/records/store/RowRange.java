@@ -25,6 +25,20 @@ public record RowRange(RowKey start, RowKey end) {
     return key.compareTo(end) < 0 ? new RowRange(start, key) : this;
   }
 
+  /** Returns the part of this range that a scan passes before it reaches {@code key}. */
+  RowRange stopBefore(RowKey key, ScanOrder order) {
+    return order == ScanOrder.ASCENDING ? endBefore(key) : startAt(key.getSuccessor());
+  }
+
+  /** Returns the part of this range that a scan reaches after it has passed {@code passed}. */
+  RowRange skipPast(RowRange passed, ScanOrder order) {
+    return order == ScanOrder.ASCENDING ? startAt(passed.end) : endBefore(passed.start);
+  }
+
+  boolean contains(RowKey key) {
+    return key.compareTo(start) >= 0 && key.compareTo(end) < 0;
+  }
+
   public boolean isEmpty() {
     return start.compareTo(end) >= 0;
   }

@@ -2,24 +2,20 @@ package io.rejoindb.records.store;
 
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 
 /** The applied state at one moment. Reads may block on the disk. It keeps the store open. */
 public final class RowSnapshot implements RowReader, AutoCloseable {
-  private final RocksDB database;
-  private final RowCache cache;
+  private final RowSource source;
   private final StoreLease lease;
   private final Snapshot snapshot;
   private final ReadOptions options;
   private final long sequence;
 
-  RowSnapshot(RocksDB database, RowCache cache, StoreLease lease) {
-    this.database = database;
-    this.cache = cache;
+  RowSnapshot(RowSource source, StoreLease lease) {
+    this.source = source;
     this.lease = lease;
-    snapshot = database.getSnapshot();
+    snapshot = source.database().getSnapshot();
     sequence = snapshot.getSequenceNumber();
     options = new ReadOptions().setSnapshot(snapshot);
   }
@@ -30,34 +26,18 @@ public final class RowSnapshot implements RowReader, AutoCloseable {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    return readThroughCache(database, options, cache, key, sequence);
+    return source.readValue(options, key, sequence);
   }
 
   @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
-    return RocksCursor.open(database, snapshot, range, order);
+    return source.openCursor(snapshot, range, order);
   }
 
   @Override
   public void close() {
     options.close();
-    database.releaseSnapshot(snapshot);
+    source.database().releaseSnapshot(snapshot);
     lease.close();
-  }
-
-  /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
-  static byte @Nullable [] readThroughCache(
-      RocksDB database, ReadOptions options, RowCache cache, RowKey key, long sequence) {
-    RowCache.Version cached = cache.findVersion(key, sequence);
-    if (cached != null) {
-      return cached.value();
-    }
-    try {
-      byte[] value = database.get(options, key.bytes());
-      cache.offerValue(key, value, sequence);
-      return value;
-    } catch (RocksDBException failure) {
-      throw RocksFailures.translateUnchecked(failure);
-    }
   }
 }

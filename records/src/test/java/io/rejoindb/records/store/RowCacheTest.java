@@ -83,7 +83,7 @@ class RowCacheTest {
   }
 
   private void beginWrite(long sequence, RowChange... changes) {
-    cache.beginWrite(
-        EntryPayload.encodeChanges(List.of(changes)), EntryPayload.CHANGES_OFFSET, sequence);
+    byte[] payload = EntryPayload.encodeChanges(List.of(changes));
+    cache.beginWrite(new ChangeReader(payload, EntryPayload.CHANGES_OFFSET), sequence);
   }
 }

@@ -1,0 +1,54 @@
+package io.rejoindb.records.store;
+
+import java.nio.ByteBuffer;
+
+/** Iterates over encoded changes, and copies a value only on request. */
+final class ChangeReader {
+  private final ByteBuffer changes;
+  private RowChange change = RowChange.delete(new RowKey(new byte[0]));
+  private int operandLength;
+
+  ChangeReader(byte[] encoded, int offset) {
+    changes = ByteBuffer.wrap(encoded).position(offset);
+  }
+
+  /** Moves to the next change, and returns false if there is none. */
+  boolean advance() {
+    if (!changes.hasRemaining()) {
+      return false;
+    }
+    byte tag = changes.get();
+    byte[] key = new byte[readLength()];
+    changes.get(key);
+    change = new RowChange(tag, new RowKey(key), null);
+    operandLength = tag == EntryPayload.TAG_DELETE ? 0 : readLength();
+    changes.position(changes.position() + operandLength);
+    return true;
+  }
+
+  /** Returns the tag and key of the current change, without its operand. */
+  RowChange getHeader() {
+    return change;
+  }
+
+  int getOperandLength() {
+    return operandLength;
+  }
+
+  byte[] copyOperand() {
+    byte[] operand = new byte[operandLength];
+    changes.get(changes.position() - operandLength, operand);
+    return operand;
+  }
+
+  private int readLength() {
+    int length = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = changes.get();
+      length |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return length;
+      }
+    }
+  }
+}

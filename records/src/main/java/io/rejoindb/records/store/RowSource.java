@@ -1,0 +1,49 @@
+package io.rejoindb.records.store;
+
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB with the two structures that speed up reading it. */
+record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
+  /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
+  byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
+    RowCache.Version cached = cache.findVersion(key, sequence);
+    if (cached != null) {
+      return cached.value();
+    }
+    try {
+      byte[] value = database.get(options, key.bytes());
+      cache.offerValue(key, value, sequence);
+      return value;
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translateUnchecked(failure);
+    }
+  }
+
+  /** Opens a scan of {@code snapshot}, or of the latest state if that is null. */
+  RowCursor openCursor(@Nullable Snapshot snapshot, RowRange range, ScanOrder order) {
+    return new GapSkippingCursor(database, gaps, snapshot, range, order);
+  }
+
+  /** Writes an encoded batch whose changes start at {@code offset}. Only one thread may write. */
+  void writeBatch(WriteOptions options, byte[] encoded, int offset, Runnable onStored)
+      throws RocksDBException {
+    boolean isStored = false;
+    cache.beginWrite(new ChangeReader(encoded, offset), database.getLatestSequenceNumber() + 1);
+    try (WriteBatch batch = new WriteBatch(encoded)) {
+      synchronized (gaps) {
+        gaps.cutGaps(new ChangeReader(encoded, offset));
+        database.write(options, batch);
+      }
+      onStored.run();
+      isStored = true;
+    } finally {
+      cache.finishWrite(isStored);
+    }
+  }
+}
