@@ -8,7 +8,7 @@ import java.time.InstantSource;
  * The settings of a {@link RecordService}.
  *
  * @param blockCacheBytes the size of RocksDB's block cache, outside the heap
- * @param maxRowCacheBytes the size to which the cache of hot records may grow, on the heap
+ * @param maxRowCacheBytes the size to which the cache of hot records may grow, in direct buffers
  * @param maxQueuedBytes the size of the waiting write requests from which further ones are refused
  * @param maxQueueDelay how long a write request may wait to be executed before it is refused
  * @param clock the wall clock, by which keys expire

@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  * session is applied unless all earlier ones are.
  */
 final class WriteExecutor {
-  private static final long TARGET_ENTRY_BYTES = 512 << 10;
+  /** Keeps most payloads below 256 KiB, well short of what G1 treats as a humongous object. */
+  private static final long MAX_WORK_BYTES_PER_ENTRY = 512 << 10;
 
   /** While this many entries await their commit, requests accumulate into a larger one. */
-  private static final int MAX_UNCOMMITTED_COUNT = 8;
+  private static final int MAX_UNCOMMITTED_COUNT = 16;
 
-  private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /** Expired keys are deleted this long after the first one is due, to share a log entry. */
   private static final long EXPIRY_DELAY_MILLIS = 50;
@@ -160,7 +161,7 @@ final class WriteExecutor {
   private void executeJobs(KeyspaceWriter keyspace, Proposal proposal) {
     // A request's own size and what it reads count too, so that every entry is bounded in time.
     long workBytes = 0;
-    while (workBytes < 2 * TARGET_ENTRY_BYTES) {
+    while (workBytes < MAX_WORK_BYTES_PER_ENTRY) {
       WriteJob job = currentJob != null ? currentJob : queue.pollJob();
       if (job == null) {
         return;
@@ -168,7 +169,7 @@ final class WriteExecutor {
       currentJob = job;
       List<Request> requests = job.requests();
       int endIndex = nextRequestIndex;
-      while (endIndex < requests.size() && workBytes < 2 * TARGET_ENTRY_BYTES) {
+      while (endIndex < requests.size() && workBytes < MAX_WORK_BYTES_PER_ENTRY) {
         Request request = requests.get(endIndex++);
         long startBytes = overlay.getOpenBytes();
         request.execute(keyspace);

@@ -108,7 +108,7 @@ class PipelineTest extends ServingFixture {
       small.setCommitHeld(true);
       TestConnection connection = small.connect();
       List<CompletableFuture<Reply>> replies = new ArrayList<>();
-      for (int count = 1; count <= 8; count++) {
+      for (int count = 1; count <= 16; count++) {
         replies.addAll(connection.send("INCR a"));
         waitUntil(() -> small.getUncommittedCount() == replies.size());
       }
@@ -116,8 +116,8 @@ class PipelineTest extends ServingFixture {
       connection.waitForSubmission();
       assertThat(small.connect().call("INCR a")).startsWith("NOTAPPLIED");
       small.setCommitHeld(false);
-      assertThat(formatAll(replies)).endsWith("8", "OK");
-      assertThat(connection.call("INCR a")).isEqualTo("9");
+      assertThat(formatAll(replies)).endsWith("16", "OK");
+      assertThat(connection.call("INCR a")).isEqualTo("17");
     }
   }
 

@@ -1,8 +1,9 @@
 package io.rejoindb.records.store;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Iterates over encoded changes, and copies a value only on request. */
+/** Iterates over encoded changes, without copying their values. */
 final class ChangeReader {
   private final ByteBuffer changes;
   private RowChange change = RowChange.delete(new RowKey(new byte[0]));
@@ -31,14 +32,11 @@ final class ChangeReader {
     return change;
   }
 
-  int getOperandLength() {
-    return operandLength;
-  }
-
-  byte[] copyOperand() {
-    byte[] operand = new byte[operandLength];
-    changes.get(changes.position() - operandLength, operand);
-    return operand;
+  /** Returns a view of the value of the current change, or null unless that is a put. */
+  @Nullable ByteBuffer wrapValue() {
+    return change.tag() == EntryPayload.TAG_PUT
+        ? changes.slice(changes.position() - operandLength, operandLength)
+        : null;
   }
 
   private int readLength() {

@@ -103,11 +103,8 @@ public final class RocksStateStore implements StateStore {
     AppliedState nextState = appliedState.advance(entries);
     byte[] encoded = encodeBatch(entries, AppliedStateRow.createChange(nextState));
     try {
-      source.writeBatch(
-          writeOptions,
-          encoded,
-          BATCH_HEADER_SIZE,
-          () -> publishSequence(database.getLatestSequenceNumber()));
+      source.writeBatch(writeOptions, encoded, BATCH_HEADER_SIZE);
+      publishSequence(database.getLatestSequenceNumber());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }
@@ -268,7 +265,7 @@ public final class RocksStateStore implements StateStore {
   private record CachedRows(RowCache cache, long sequence) implements RowReader {
     @Override
     public byte @Nullable [] getValue(RowKey key) {
-      RowCache.Version version = cache.findVersion(key, sequence);
+      VersionRing.Version version = cache.findVersion(key, sequence);
       if (version == null) {
         throw new CacheMissException();
       }

@@ -1,10 +1,8 @@
 package io.rejoindb.records.store;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.rejoindb.records.store.VersionRing.Version;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -12,58 +10,54 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bounded cache of hot rows, and of hot keys that have no row. Lookups take no lock.
  *
- * <p>Each value carries the RocksDB sequence number from which it is valid, and the apply thread
- * updates the cache <em>before</em> it writes to RocksDB. A value that is still cached and is not
- * newer than a reader's sequence number is therefore the row's value at that number, so any set of
+ * <p>Each version carries the RocksDB sequence number from which it is valid, and the apply thread
+ * updates the cache <em>before</em> it writes to RocksDB. The newest cached version that is not
+ * after a reader's sequence number is therefore the row's value at that number, so any set of
  * lookups at one number sees one consistent state.
  */
 final class RowCache {
   private static final int MAX_VALUE_BYTES = 32 << 10;
-  private static final long NODE_OVERHEAD_BYTES = 160;
   private static final int STRIPE_COUNT = 1 << 14;
   private static final long INITIAL_CAPACITY_BYTES = 4 << 20;
 
   /** The capacity doubles when a full cache misses this often within a second. */
   private static final int GROWTH_MISS_COUNT = 5_000;
 
-  private final ConcurrentHashMap<RowKey, Node> nodes = new ConcurrentHashMap<>();
   private final long maxCapacityBytes;
-
-  // The lock guards all fields below.
-  private final ReentrantLock lock = new ReentrantLock();
-  private final ArrayDeque<Node> evictionQueue = new ArrayDeque<>();
-  private final List<Node> updatedNodes = new ArrayList<>();
+  private final VersionRing ring;
 
   /** Exists only while the cache is enabled, so that a follower pays nothing for it. */
-  private @Nullable Stripes stripes;
+  private volatile @Nullable Tables tables;
 
+  // The lock guards the fields below, and all changes to the ring and the tables.
+  private final ReentrantLock lock = new ReentrantLock();
   private long latestWriteSequence;
   private long capacityBytes;
-  private long sizeBytes;
   private long missWindowStartNanos;
   private int missCount;
 
-  /** A row's value (null if it has none) from {@code sequence} on. */
-  record Version(long sequence, byte @Nullable [] value, @Nullable Version previous) {}
+  /**
+   * The index, and what is known about keys that are not cached, by the low bits of their hash.
+   *
+   * @param writeSequences no key of a stripe has been written after this sequence number
+   * @param missedHashes the hash of the stripe's last key that was not admitted
+   */
+  private record Tables(VersionIndex index, long[] writeSequences, int[] missedHashes) {}
 
   RowCache(long maxCapacityBytes) {
     this.maxCapacityBytes = maxCapacityBytes;
+    ring = new VersionRing(maxCapacityBytes);
+    capacityBytes = Math.min(INITIAL_CAPACITY_BYTES, maxCapacityBytes);
   }
 
   /** Returns the version of {@code key} at {@code sequence}, or null if that is not cached. */
   @Nullable Version findVersion(RowKey key, long sequence) {
-    Node node = nodes.get(key);
-    if (node == null) {
+    Tables current = tables;
+    if (current == null) {
       return null;
     }
-    if (!node.isReferenced) {
-      node.isReferenced = true;
-    }
-    Version version = node.version;
-    if (version.sequence > sequence) {
-      version = version.previous;
-    }
-    return version != null && version.sequence <= sequence ? version : null;
+    long position = current.index.findPosition(key, key.hashCode());
+    return ring.readVersion(position, key.bytes().length, sequence);
   }
 
   /** Offers the value that {@code key} had at {@code sequence}. Never waits for the lock. */
@@ -72,18 +66,21 @@ final class RowCache {
       return;
     }
     try {
-      if (stripes == null) {
+      Tables current = tables;
+      if (current == null) {
         return;
       }
       int hash = key.hashCode();
-      long validFrom = stripes.writeSequences[hash & (STRIPE_COUNT - 1)];
-      if (validFrom <= sequence && shouldAdmit(stripes, hash)) {
-        Node node = new Node(key, new Version(validFrom, value, null));
-        if (nodes.putIfAbsent(key, node) == null) {
-          evictionQueue.add(node);
-          sizeBytes += node.getSizeBytes();
-          evictExcess();
-        }
+      long validFrom = current.writeSequences[hash & (STRIPE_COUNT - 1)];
+      if (validFrom <= sequence
+          && current.index.findPosition(key, hash) == 0
+          && shouldAdmit(current, hash)) {
+        ByteBuffer content = value == null ? null : ByteBuffer.wrap(value);
+        long position = ring.appendVersion(validFrom, 0, key.bytes(), content, capacityBytes);
+        current.index.replacePosition(hash, 0, position);
+      }
+      if (missCount >= GROWTH_MISS_COUNT) {
+        growIfBusy();
       }
     } finally {
       lock.unlock();
@@ -94,9 +91,14 @@ final class RowCache {
   void reset(boolean isEnabled) {
     lock.lock();
     try {
-      capacityBytes = Math.min(INITIAL_CAPACITY_BYTES, maxCapacityBytes);
-      stripes = isEnabled ? new Stripes() : null;
-      clear();
+      ring.invalidateAll();
+      Tables empty = null;
+      if (isEnabled) {
+        VersionIndex index = new VersionIndex(ring, capacityBytes);
+        empty = new Tables(index, new long[STRIPE_COUNT], new int[STRIPE_COUNT]);
+        Arrays.fill(empty.writeSequences, latestWriteSequence);
+      }
+      tables = empty;
     } finally {
       lock.unlock();
     }
@@ -107,129 +109,74 @@ final class RowCache {
     lock.lock();
     try {
       latestWriteSequence = sequence;
-      while (stripes != null && changes.advance()) {
-        applyChange(stripes, changes, sequence);
+      Tables current = tables;
+      while (current != null && changes.advance()) {
+        if (changes.getHeader().isFamilyDeletion()) {
+          clear();
+        } else if (!changes.getHeader().isRange()) {
+          updateRow(current, changes, sequence);
+        }
       }
     } finally {
       lock.unlock();
     }
   }
 
-  /** Frees the values that the last write replaced, or empties the cache if that write failed. */
-  void finishWrite(boolean isStored) {
+  /** Empties the cache. That is also what a write needs that RocksDB failed to store. */
+  void clear() {
     lock.lock();
     try {
-      for (Node node : updatedNodes) {
-        node.version = new Version(node.version.sequence, node.version.value, null);
+      ring.invalidateAll();
+      Tables current = tables;
+      if (current != null) {
+        Arrays.fill(current.writeSequences, latestWriteSequence);
       }
-      updatedNodes.clear();
-      if (!isStored) {
-        clear();
-      }
-      evictExcess();
     } finally {
       lock.unlock();
     }
   }
 
-  private void applyChange(Stripes current, ChangeReader changes, long sequence) {
-    RowChange header = changes.getHeader();
-    if (header.isFamilyDeletion()) {
-      clear();
+  private void updateRow(Tables current, ChangeReader changes, long sequence) {
+    RowKey key = changes.getHeader().key();
+    int hash = key.hashCode();
+    current.writeSequences[hash & (STRIPE_COUNT - 1)] = sequence;
+    long oldPosition = current.index.findPosition(key, hash);
+    if (oldPosition != 0) {
+      ByteBuffer value = changes.wrapValue();
+      long newPosition =
+          value != null && value.remaining() > MAX_VALUE_BYTES
+              ? 0
+              : ring.appendVersion(sequence, oldPosition, key.bytes(), value, capacityBytes);
+      current.index.replacePosition(hash, oldPosition, newPosition);
     }
-    if (header.isRange()) {
-      return;
-    }
-    current.writeSequences[header.key().hashCode() & (STRIPE_COUNT - 1)] = sequence;
-    Node node = nodes.get(header.key());
-    if (node != null && changes.getOperandLength() > MAX_VALUE_BYTES) {
-      // The node stays in the eviction queue, and counts, until its turn comes.
-      nodes.remove(header.key());
-    } else if (node != null) {
-      updateNode(
-          node, header.tag() == EntryPayload.TAG_PUT ? changes.copyOperand() : null, sequence);
-    }
-  }
-
-  private void updateNode(Node node, byte @Nullable [] value, long sequence) {
-    Version current = node.version;
-    sizeBytes -= node.getSizeBytes();
-    node.version =
-        new Version(sequence, value, current.sequence == sequence ? current.previous : current);
-    sizeBytes += node.getSizeBytes();
-    updatedNodes.add(node);
   }
 
   /** Once the cache is full, admits a key only at its second recent miss. */
-  private boolean shouldAdmit(Stripes current, int hash) {
-    if (sizeBytes + MAX_VALUE_BYTES < capacityBytes) {
+  private boolean shouldAdmit(Tables current, int hash) {
+    if (ring.getSizeBytes() + 2 * VersionRing.CHUNK_BYTES < capacityBytes) {
       return true;
     }
-    if (++missCount == GROWTH_MISS_COUNT) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - missWindowStartNanos < TimeUnit.SECONDS.toNanos(1)) {
-        capacityBytes = Math.min(2 * capacityBytes, maxCapacityBytes);
-      }
-      missWindowStartNanos = nowNanos;
-      missCount = 0;
-    }
+    missCount++;
     int stripe = hash & (STRIPE_COUNT - 1);
     boolean isRepeated = current.missedHashes[stripe] == hash;
     current.missedHashes[stripe] = hash;
     return isRepeated;
   }
 
-  /** Evicts by the CLOCK algorithm. */
-  private void evictExcess() {
-    for (int secondChances = evictionQueue.size(); sizeBytes > capacityBytes; ) {
-      Node node = evictionQueue.remove();
-      if (node.isReferenced && secondChances-- > 0) {
-        node.isReferenced = false;
-        evictionQueue.add(node);
-      } else {
-        nodes.remove(node.key, node);
-        sizeBytes -= node.getSizeBytes();
-      }
+  private void growIfBusy() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - missWindowStartNanos < TimeUnit.SECONDS.toNanos(1)
+        && capacityBytes < maxCapacityBytes) {
+      capacityBytes = Math.min(2 * capacityBytes, maxCapacityBytes);
+      reset(true);
     }
-  }
-
-  private void clear() {
-    nodes.clear();
-    evictionQueue.clear();
-    sizeBytes = 0;
-    if (stripes != null) {
-      Arrays.fill(stripes.writeSequences, latestWriteSequence);
-    }
+    missWindowStartNanos = nowNanos;
+    missCount = 0;
   }
 
   private static boolean isCacheable(RowKey key, byte @Nullable [] value) {
-    return (value == null || value.length <= MAX_VALUE_BYTES)
+    return (value == null ? 0 : value.length) <= MAX_VALUE_BYTES
+        && key.bytes().length <= MAX_VALUE_BYTES
         && key.bytes()[0] != RowFamily.TOKEN.getPrefix();
-  }
-
-  /** What is known about keys that are not cached, by the low bits of their hash. */
-  private static final class Stripes {
-    /** No key of a stripe has been written after this sequence number. */
-    final long[] writeSequences = new long[STRIPE_COUNT];
-
-    final int[] missedHashes = new int[STRIPE_COUNT];
-  }
-
-  private static final class Node {
-    final RowKey key;
-    volatile Version version;
-
-    /** Written without synchronization: a lost update only affects the order of eviction. */
-    boolean isReferenced;
-
-    Node(RowKey key, Version version) {
-      this.key = key;
-      this.version = version;
-    }
-
-    long getSizeBytes() {
-      byte[] value = version.value;
-      return NODE_OVERHEAD_BYTES + key.bytes().length + (value == null ? 0 : value.length);
-    }
   }
 }

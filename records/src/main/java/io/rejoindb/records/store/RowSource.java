@@ -12,7 +12,7 @@ import org.rocksdb.WriteOptions;
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
   byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
-    RowCache.Version cached = cache.findVersion(key, sequence);
+    VersionRing.Version cached = cache.findVersion(key, sequence);
     if (cached != null) {
       return cached.value();
     }
@@ -31,19 +31,17 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   }
 
   /** Writes an encoded batch whose changes start at {@code offset}. Only one thread may write. */
-  void writeBatch(WriteOptions options, byte[] encoded, int offset, Runnable onStored)
-      throws RocksDBException {
-    boolean isStored = false;
+  void writeBatch(WriteOptions options, byte[] encoded, int offset) throws RocksDBException {
+
     cache.beginWrite(new ChangeReader(encoded, offset), database.getLatestSequenceNumber() + 1);
     try (WriteBatch batch = new WriteBatch(encoded)) {
       synchronized (gaps) {
         gaps.cutGaps(new ChangeReader(encoded, offset));
         database.write(options, batch);
       }
-      onStored.run();
-      isStored = true;
-    } finally {
-      cache.finishWrite(isStored);
+    } catch (RocksDBException failure) {
+      cache.clear();
+      throw failure;
     }
   }
 }

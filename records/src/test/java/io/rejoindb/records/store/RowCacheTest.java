@@ -2,7 +2,11 @@ package io.rejoindb.records.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,9 +31,9 @@ class RowCacheTest {
     beginWrite(10, RowChange.delete(KEY), RowChange.put(KEY, NEW_VALUE));
     assertThat(cache.findVersion(KEY, 9).value()).isEqualTo(OLD_VALUE);
     assertThat(cache.findVersion(KEY, 11).value()).isEqualTo(NEW_VALUE);
-    cache.finishWrite(true);
-    assertThat(cache.findVersion(KEY, 9)).isNull();
+    beginWrite(12, RowChange.delete(KEY));
     assertThat(cache.findVersion(KEY, 11).value()).isEqualTo(NEW_VALUE);
+    assertThat(cache.findVersion(KEY, 12).value()).isNull();
   }
 
   @ParameterizedTest
@@ -55,7 +59,7 @@ class RowCacheTest {
   void forgetsAWriteThatFailed() {
     cache.offerValue(KEY, OLD_VALUE, 5);
     beginWrite(10, RowChange.put(KEY, NEW_VALUE));
-    cache.finishWrite(false);
+    cache.clear();
     assertThat(cache.findVersion(KEY, 10)).isNull();
   }
 
@@ -67,19 +71,46 @@ class RowCacheTest {
   }
 
   @Test
-  void staysWithinItsCapacityAndKeepsAHotRow() {
-    cache.offerValue(KEY, OLD_VALUE, 5);
-    List<RowKey> keys =
-        IntStream.range(0, 5000)
-            .mapToObj(index -> RowKey.of(RowFamily.RECORD.allocateKey(4).putInt(index)))
-            .toList();
+  void staysWithinItsCapacity() {
+    List<RowKey> keys = IntStream.range(0, 5000).mapToObj(RowCacheTest::createKey).toList();
     for (RowKey key : keys) {
       cache.offerValue(key, new byte[1024], 5);
       cache.offerValue(key, new byte[1024], 5);
-      assertThat(cache.findVersion(KEY, 5)).isNotNull();
     }
     assertThat(keys.stream().filter(key -> cache.findVersion(key, 5) != null).count())
         .isBetween(500L, 1024L);
+  }
+
+  /** The ring wraps around about a thousand times under the readers. */
+  @Test
+  void readersNeverSeeAValueThatIsBeingOverwritten() {
+    AtomicLong sequence = new AtomicLong();
+    Runnable readRepeatedly =
+        () -> {
+          while (sequence.get() >= 0) {
+            int id = ThreadLocalRandom.current().nextInt(100);
+            VersionRing.Version version = cache.findVersion(createKey(id), Long.MAX_VALUE);
+            assertThat(version == null || Arrays.equals(version.value(), createValue(id))).isTrue();
+          }
+        };
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(readRepeatedly, task -> new Thread(task).start());
+    for (int step = 0; step < 100_000; step++) {
+      int id = step % 100;
+      cache.offerValue(createKey(id), createValue(id), sequence.incrementAndGet());
+    }
+    sequence.set(-1);
+    reader.join();
+  }
+
+  private static RowKey createKey(int id) {
+    return RowKey.of(RowFamily.RECORD.allocateKey(Integer.BYTES).putInt(id));
+  }
+
+  private static byte[] createValue(int id) {
+    byte[] value = new byte[20_000 + 100 * id];
+    Arrays.fill(value, (byte) id);
+    return value;
   }
 
   private void beginWrite(long sequence, RowChange... changes) {

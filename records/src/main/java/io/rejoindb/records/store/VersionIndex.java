@@ -1,0 +1,58 @@
+package io.rejoindb.records.store;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Finds the newest version of a key in a {@link VersionRing}. It is a set-associative table whose
+ * cells hold a position and 8 bits of the key's hash; a full set drops its oldest key. One thread
+ * at a time writes, and readers take no lock.
+ */
+final class VersionIndex {
+
+  private static final int SET_SIZE = 8;
+  private static final int RING_BYTES_PER_CELL = 256;
+  private static final int TAG_MASK = 0xff;
+
+  private final VersionRing ring;
+  private final AtomicLongArray cells;
+
+  VersionIndex(VersionRing ring, long capacityBytes) {
+    this.ring = ring;
+    cells = new AtomicLongArray((int) Long.highestOneBit(capacityBytes / RING_BYTES_PER_CELL));
+  }
+
+  /** Returns the position of the newest version of {@code key}, or 0 if there is none. */
+  long findPosition(RowKey key, int hash) {
+    int firstCell = getFirstCell(hash);
+    for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
+      long content = cells.getAcquire(cell);
+      long position = content >>> Byte.SIZE;
+      if ((content & TAG_MASK) == getTag(hash) && ring.hasKey(position, key.bytes())) {
+        return position;
+      }
+    }
+    return 0;
+  }
+
+  /** Replaces {@code oldPosition}, or if that is 0 the oldest position of the set. */
+  void replacePosition(int hash, long oldPosition, long newPosition) {
+    int firstCell = getFirstCell(hash);
+    int targetCell = firstCell;
+    for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
+      if (cells.getPlain(cell) >>> Byte.SIZE == oldPosition) {
+        targetCell = cell;
+        break;
+      }
+      targetCell = cells.getPlain(cell) < cells.getPlain(targetCell) ? cell : targetCell;
+    }
+    cells.setRelease(targetCell, newPosition << Byte.SIZE | getTag(hash));
+  }
+
+  private int getFirstCell(int hash) {
+    return (hash * SET_SIZE) & (cells.length() - 1);
+  }
+
+  private static int getTag(int hash) {
+    return hash >>> (Integer.SIZE - Byte.SIZE);
+  }
+}

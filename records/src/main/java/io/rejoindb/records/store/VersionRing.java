@@ -1,0 +1,137 @@
+package io.rejoindb.records.store;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Versions of rows in a circular log outside the heap, where the garbage collector never copies
+ * them. One thread at a time appends. Readers take no lock: they copy a version, and then check
+ * that it was not overwritten meanwhile. Positions only grow, and 0 is never valid.
+ *
+ * <pre>sequence(8) previousPosition(8) keyLength(4) valueLength(4, or -1 for no row) key value
+ * </pre>
+ */
+final class VersionRing {
+  static final int CHUNK_BYTES = 256 << 10;
+
+  private static final int PREVIOUS_OFFSET = Long.BYTES;
+  private static final int KEY_LENGTH_OFFSET = 2 * Long.BYTES;
+  private static final int VALUE_LENGTH_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
+  private static final int HEADER_SIZE = VALUE_LENGTH_OFFSET + Integer.BYTES;
+  private static final int MAX_CHAIN_LENGTH = 8;
+
+  /** Chunk number n is at n modulo the length. Chunks are allocated on demand, then reused. */
+  private final ByteBuffer[] chunks;
+
+  private long oldestChunkNumber = 1;
+  private long nextChunkNumber = 1;
+  private long endPosition = CHUNK_BYTES;
+  private volatile long firstValidPosition = CHUNK_BYTES;
+
+  /** A copy of a row's value, which is null if the key has no row. */
+  record Version(byte @Nullable [] value) {}
+
+  VersionRing(long maxCapacityBytes) {
+    chunks = new ByteBuffer[Math.toIntExact(maxCapacityBytes / CHUNK_BYTES)];
+  }
+
+  /** Returns whether the version at {@code position} is valid and belongs to {@code key}. */
+  boolean hasKey(long position, byte[] key) {
+    if (position < firstValidPosition) {
+      return false;
+    }
+    ByteBuffer chunk = getChunk(position);
+    int offset = getOffset(position);
+    return chunk.getInt(offset + KEY_LENGTH_OFFSET) == key.length
+        && offset + HEADER_SIZE + key.length <= CHUNK_BYTES
+        && chunk.slice(offset + HEADER_SIZE, key.length).equals(ByteBuffer.wrap(key))
+        && isStillValid(position);
+  }
+
+  /** Returns the newest version, from {@code newestPosition} back, not after {@code sequence}. */
+  @Nullable Version readVersion(long newestPosition, int keyLength, long sequence) {
+    long position = newestPosition;
+    for (int hop = 0; hop < MAX_CHAIN_LENGTH && position >= firstValidPosition; hop++) {
+      ByteBuffer chunk = getChunk(position);
+      int offset = getOffset(position);
+      long versionSequence = chunk.getLong(offset);
+      long previousPosition = chunk.getLong(offset + PREVIOUS_OFFSET);
+      int valueLength = chunk.getInt(offset + VALUE_LENGTH_OFFSET);
+      if (!isStillValid(position)) {
+        return null;
+      }
+      if (versionSequence <= sequence) {
+        byte[] value = valueLength < 0 ? null : new byte[valueLength];
+        if (value != null) {
+          chunk.get(offset + HEADER_SIZE + keyLength, value);
+        }
+        return isStillValid(position) ? new Version(value) : null;
+      }
+      position = previousPosition;
+    }
+    return null;
+  }
+
+  /** Appends a version and returns its position. It overwrites the oldest ones when full. */
+  long appendVersion(
+      long sequence,
+      long previousPosition,
+      byte[] key,
+      @Nullable ByteBuffer value,
+      long capacityBytes) {
+    int valueLength = value == null ? 0 : value.remaining();
+    int size = HEADER_SIZE + key.length + valueLength;
+    if (endPosition + size > nextChunkNumber * CHUNK_BYTES) {
+      startChunk(capacityBytes);
+    }
+    long position = endPosition;
+    ByteBuffer chunk = getChunk(position);
+    int offset = getOffset(position);
+    chunk.putLong(offset, sequence).putLong(offset + PREVIOUS_OFFSET, previousPosition);
+    chunk.putInt(offset + KEY_LENGTH_OFFSET, key.length).put(offset + HEADER_SIZE, key);
+    chunk.putInt(offset + VALUE_LENGTH_OFFSET, value == null ? -1 : valueLength);
+    if (value != null) {
+      chunk.put(offset + HEADER_SIZE + key.length, value, value.position(), valueLength);
+    }
+    endPosition += size;
+    return position;
+  }
+
+  /** Returns the size of the valid versions. */
+  long getSizeBytes() {
+    return endPosition - firstValidPosition;
+  }
+
+  void invalidateAll() {
+    firstValidPosition = endPosition;
+  }
+
+  private void startChunk(long capacityBytes) {
+    ByteBuffer chunk;
+    if (nextChunkNumber - oldestChunkNumber < capacityBytes / CHUNK_BYTES) {
+      chunk = ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder());
+    } else {
+      chunk = getChunk(oldestChunkNumber++ * CHUNK_BYTES);
+      firstValidPosition = Math.max(firstValidPosition, oldestChunkNumber * CHUNK_BYTES);
+      // Readers must learn that the chunk is invalid before they can see its new content.
+      VarHandle.storeStoreFence();
+    }
+    chunks[(int) (nextChunkNumber % chunks.length)] = chunk;
+    endPosition = nextChunkNumber++ * CHUNK_BYTES;
+  }
+
+  private boolean isStillValid(long position) {
+    VarHandle.loadLoadFence();
+    return position >= firstValidPosition;
+  }
+
+  private ByteBuffer getChunk(long position) {
+    return chunks[(int) (position / CHUNK_BYTES % chunks.length)];
+  }
+
+  private static int getOffset(long position) {
+    return (int) (position % CHUNK_BYTES);
+  }
+}
