@@ -1,6 +1,6 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.cli.dashboard.DashboardServer;
+import io.rejoindb.admin.dashboard.DashboardServer;
 import io.rejoindb.consensus.model.Address;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
 import org.tomlj.TomlTable;
 
@@ -29,6 +30,7 @@ public final class ClusterConfig {
     Settings.getAll().forEach(this::get);
     clusterId = get(Settings.CLUSTER_ID);
     layout = readLayout();
+    checkTiming();
   }
 
   /**
@@ -51,7 +53,7 @@ public final class ClusterConfig {
     try {
       return setting.parser().apply(value);
     } catch (IllegalArgumentException e) {
-      throw createError(setting, e);
+      throw createError(setting, e.getMessage());
     }
   }
 
@@ -122,16 +124,22 @@ public final class ClusterConfig {
           get(Settings.GROUP_SIZE),
           get(Settings.WITNESSES_PER_GROUP));
     } catch (IllegalArgumentException e) {
-      throw createError(Settings.WITNESSES_PER_GROUP, e);
+      throw createError(Settings.WITNESSES_PER_GROUP, e.getMessage());
     }
   }
 
-  private ConfigException createError(Setting<?> setting, IllegalArgumentException cause) {
+  private void checkTiming() {
+    Timing timing = getTiming();
+    if (timing.heartbeatInterval() > timing.electionTimeout() / 2) {
+      throw createError(
+          Settings.HEARTBEAT_INTERVAL,
+          "must be at most half of " + Settings.ELECTION_TIMEOUT.key());
+    }
+  }
+
+  private ConfigException createError(Setting<?> setting, @Nullable String cause) {
     return TomlFiles.createKeyError(
-        file,
-        table,
-        List.of(setting.key().split("\\.", -1)),
-        setting.key() + ": " + cause.getMessage());
+        file, table, List.of(setting.key().split("\\.", -1)), setting.key() + ": " + cause);
   }
 
   private void rejectUnknownKeys() {

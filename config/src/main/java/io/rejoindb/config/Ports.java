@@ -1,6 +1,7 @@
 package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.Address;
+import java.net.Inet6Address;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -26,7 +27,7 @@ public final class Ports {
   /** Parses {@code HOST:PORT} or {@code [IPV6]:PORT}. The host is converted to lower case. */
   public static Address parseAddress(String text) {
     var matcher = ADDRESS.matcher(text.strip().toLowerCase(Locale.ROOT));
-    if (!matcher.matches()) {
+    if (!matcher.matches() || (matcher.group(1) != null && !isIpv6Literal(matcher.group(1)))) {
       throw new IllegalArgumentException(
           "expected HOST:PORT or [IPV6]:PORT, but got \"" + text + "\"");
     }
@@ -45,6 +46,15 @@ public final class Ports {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "expected a host without a port, but got \"" + text + "\"", e);
+    }
+  }
+
+  private static boolean isIpv6Literal(String text) {
+    try {
+      Inet6Address.ofLiteral(text);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 
 /** Parses durations and byte counts, for settings and command-line options. */
 public final class Quantities {
+  private static final int MAX_DURATION_DAYS = 365;
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,9}) ?([a-z]+)");
   private static final Map<String, Long> MILLISECONDS_BY_UNIT =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L);
@@ -16,8 +17,14 @@ public final class Quantities {
   private Quantities() {}
 
   public static Duration parseDuration(String text) {
-    return Duration.ofMillis(
-        parseQuantity(text, MILLISECONDS_BY_UNIT, "a duration such as 250ms, 30s, 10m or 1h"));
+    Duration duration =
+        Duration.ofMillis(
+            parseQuantity(text, MILLISECONDS_BY_UNIT, "a duration such as 250ms, 30s, 10m or 1h"));
+    if (duration.toDays() > MAX_DURATION_DAYS) {
+      throw new IllegalArgumentException(
+          "expected at most " + MAX_DURATION_DAYS + " days, but got " + text);
+    }
+    return duration;
   }
 
   /** Formats {@code duration} exactly, in the largest of minutes, seconds and milliseconds. */

@@ -24,7 +24,7 @@ public final class Settings {
   static final Setting<ClusterId> CLUSTER_ID =
       register(
           Setting.ofString("cluster.id", null, "Random identity, stored on every volume.")
-              .map(text -> new ClusterId(UUID.fromString(text))));
+              .map(Settings::parseClusterId));
   static final Setting<String> CLUSTER_NAME =
       register(
           Setting.ofString("cluster.name", null, "Prefix of all member names.")
@@ -147,6 +147,14 @@ public final class Settings {
       String name, long defaultNanos, String description) {
     String defaultValue = Quantities.formatDuration(Duration.ofNanos(defaultNanos));
     return register(Setting.ofDuration("timing." + name, defaultValue, description));
+  }
+
+  /** UUID.fromString alone would accept a value that lacks a digit. */
+  private static ClusterId parseClusterId(String text) {
+    if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+      throw new IllegalArgumentException("expected a UUID, but got \"" + text + "\"");
+    }
+    return new ClusterId(UUID.fromString(text));
   }
 
   private static <T> Setting<T> register(Setting<T> setting) {

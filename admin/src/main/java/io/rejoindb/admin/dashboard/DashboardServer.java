@@ -1,4 +1,4 @@
-package io.rejoindb.cli.dashboard;
+package io.rejoindb.admin.dashboard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;

@@ -1,2 +1,2 @@
 /** The web server of {@code rejoindb dashboard}. The page is in the resources of this package. */
-package io.rejoindb.cli.dashboard;
+package io.rejoindb.admin.dashboard;

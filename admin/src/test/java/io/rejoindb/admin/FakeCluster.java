@@ -1,0 +1,221 @@
+package io.rejoindb.admin;
+
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.consensus.status.RequestResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+
+/**
+ * Scripted processes behind the gateway interface, without consensus. Every status passes through
+ * JSON, as on the wire.
+ */
+public final class FakeCluster implements ProcessGateway {
+  /** An action that reached a process. */
+  public record SentAction(MemberName target, GroupId group, AdminAction action) {}
+
+  public final ClusterConfig config;
+  public final AdminClient client;
+  public final List<SentAction> sentActions = new CopyOnWriteArrayList<>();
+  public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
+  public Predicate<SentAction> acceptsAction = _ -> true;
+
+  private final ClusterLayout layout;
+  private final Map<MemberName, Address> addresses;
+  private final Map<GroupId, Map<MemberName, FakeProcess>> processesByGroup = new HashMap<>();
+  private final Map<GroupId, MemberName> leaders = new HashMap<>();
+
+  /** Creates a configuration in {@code directory}, and running processes on empty volumes. */
+  public FakeCluster(Path directory, ClusterLayout layout) throws IOException {
+    this.layout = layout;
+    config = ConfigCreator.createCluster(directory, layout, 7000);
+    client = new AdminClient(config, this);
+    addresses = AddressBook.open(config, null).getAddresses();
+    addresses.forEach((name, address) -> {
+      MemberKind kind = layout.isWitness(name) ? MemberKind.WITNESS : MemberKind.DATA;
+      for (GroupId group : layout.getGroupsOf(name)) {
+        processesByGroup
+            .computeIfAbsent(group, _ -> new LinkedHashMap<>())
+            .put(name, new FakeProcess(name, kind, address));
+      }
+    });
+  }
+
+  /** Creates a cluster in which every member is a proven voter, and member 0 leads. */
+  public static FakeCluster createHealthy(Path directory, int groupCount) throws IOException {
+    FakeCluster cluster = new FakeCluster(directory, new ClusterLayout("orders", groupCount, 5, 1));
+    for (GroupId group : cluster.layout.getGroups()) {
+      History history = History.createInitial(new HistoryId(UUID.randomUUID()));
+      Collection<FakeProcess> processes = cluster.getProcesses(group);
+      Membership membership =
+          new Membership(
+              processes.stream()
+                  .map(process -> Seat.createAbsent(process.name, process.kind))
+                  .toList());
+      for (FakeProcess process : processes) {
+        process.history = history;
+        process.membership = membership;
+        process.lastIndex = 100_000;
+      }
+      cluster.setLeader(group, cluster.layout.getMemberName(group, 0));
+      processes.forEach(process -> cluster.admit(group, process.name, Role.VOTER));
+    }
+    return cluster;
+  }
+
+  public static Poller createPoller(Duration timeout) {
+    return new Poller(timeout, _ -> {});
+  }
+
+  public FakeProcess getProcess(String dataMember) {
+    MemberName name = new MemberName(dataMember);
+    return processesByGroup.get(client.getGroupOf(name)).get(name);
+  }
+
+  public Collection<FakeProcess> getProcesses(GroupId group) {
+    return processesByGroup.get(group).values();
+  }
+
+  public synchronized void setLeader(GroupId group, MemberName name) {
+    leaders.put(group, name);
+  }
+
+  /** Gives the member's present generation its seat. */
+  public synchronized void admit(GroupId group, MemberName name, Role role) {
+    FakeProcess member = processesByGroup.get(group).get(name);
+    FakeProcess leader = processesByGroup.get(group).get(leaders.get(group));
+    Seat seat =
+        leader.membership.findSeat(name).admit(role, member.generations.getLast(), member.address);
+    Membership membership = leader.membership.withSeat(seat);
+    getProcesses(group).forEach(process -> process.membership = membership);
+    member.history = leader.history;
+    member.proven = role == Role.VOTER;
+  }
+
+  /** Restarts every process of {@code group} but {@code lostMember}, for which they then wait. */
+  public void loseQuorum(GroupId group, String lostMember) {
+    setLeader(group, null);
+    for (FakeProcess process : getProcesses(group)) {
+      process.restart();
+      process.obstacle =
+          new RecoveryObstacle(
+              RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, List.of(new MemberName(lostMember)), "");
+    }
+    getProcess(lostMember).running = false;
+  }
+
+  @Override
+  public Map<MemberName, Address> readAddresses() {
+    return addresses;
+  }
+
+  @Override
+  public synchronized Observation observe(MemberName name, Address address) {
+    List<GroupId> groups = layout.getGroupsOf(name);
+    FakeProcess process = processesByGroup.get(groups.getFirst()).get(name);
+    if (!process.running || !process.address.equals(address)) {
+      return Observation.ofFailure(name, address, "connection refused");
+    }
+    List<ProcessStatus.Core> cores =
+        process.state == ProcessStatus.State.WAITING_FOR_LOCK
+            ? List.of()
+            : groups.stream()
+                .map(group -> new ProcessStatus.Core(group, createCore(group, name)))
+                .toList();
+    String json = Json.format(new ProcessStatus(name, process.state, process.detail, cores));
+    return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
+  }
+
+  @Override
+  public List<RecentEvents.Event> fetchEvents(MemberName name, Address address) {
+    return events.stream().filter(event -> event.member().equals(name)).toList();
+  }
+
+  @Override
+  public synchronized RequestResult send(
+      MemberName name, Address address, GroupId group, AdminAction action) {
+    SentAction sent =
+        new SentAction(name, group, Json.parse(Json.format(action), action.getClass()));
+    if (!acceptsAction.test(sent)) {
+      return RequestResult.reject("scripted rejection");
+    }
+    sentActions.add(sent);
+    FakeProcess process = processesByGroup.get(group).get(name);
+    switch (sent.action()) {
+      case AdminAction.InstallPlan plan -> {
+        process.planId = plan.historyId();
+        process.membership = plan.membership();
+      }
+      case AdminAction.ActivatePlan plan -> {
+        process.history = History.createInitial(plan.historyId());
+        process.proven = true;
+        leaders.put(group, name);
+      }
+      case AdminAction.TransferLeadership transfer -> leaders.put(group, transfer.target());
+      case AdminAction.ForceRecover _ -> leaders.put(group, name);
+      default -> {}
+    }
+    return RequestResult.accept("accepted");
+  }
+
+  private ReplicaStatus createCore(GroupId group, MemberName name) {
+    FakeProcess process = processesByGroup.get(group).get(name);
+    boolean leading = name.equals(leaders.get(group));
+    List<FollowerStatus> followers =
+        getProcesses(group).stream()
+            .filter(other -> leading && other.running && !other.name.equals(name))
+            .map(FakeCluster::createFollower)
+            .toList();
+    return new ReplicaStatus(
+        process.createReport(leading),
+        process.membership == null
+            ? null
+            : new MembershipEntry(process.getPosition(), process.membership),
+        process.getPosition(),
+        process.getPosition().index(),
+        leading,
+        null,
+        followers,
+        process.obstacle);
+  }
+
+  private static FollowerStatus createFollower(FakeProcess process) {
+    return new FollowerStatus(
+        new Peer(process.name, new ProcessId(process.generations.getLast().value())),
+        process.proven ? Role.VOTER : Role.LEARNER,
+        process.getPosition().index(),
+        true,
+        false);
+  }
+}

@@ -1,0 +1,94 @@
+package io.rejoindb.admin;
+
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** The state of one core in a {@link FakeCluster}. Tests set its fields directly. */
+public final class FakeProcess {
+  public final MemberName name;
+  public final MemberKind kind;
+  public Address address;
+  public boolean running = true;
+  public ProcessStatus.State state = ProcessStatus.State.RUNNING;
+  public String detail = "";
+  public List<GenerationId> generations = List.of(createGenerationId());
+  public boolean proven;
+  public History history;
+  public HistoryId planId;
+  public Membership membership;
+  public long lastIndex;
+  public RecoveryObstacle obstacle;
+
+  FakeProcess(MemberName name, MemberKind kind, Address address) {
+    this.name = name;
+    this.kind = kind;
+    this.address = address;
+  }
+
+  /** Starts a new process on the same volume. */
+  public void restart() {
+    running = true;
+    proven = false;
+    generations = List.of(generations.getLast(), createGenerationId());
+  }
+
+  /** Starts a new process on an empty volume. */
+  public void wipe() {
+    running = true;
+    proven = false;
+    generations = List.of(createGenerationId());
+    history = null;
+    planId = null;
+    membership = null;
+    lastIndex = 0;
+  }
+
+  LogPosition getPosition() {
+    return lastIndex == 0
+        ? LogPosition.ZERO
+        : new LogPosition(new Term(1), new LogIndex(lastIndex));
+  }
+
+  Report createReport(boolean leading) {
+    Set<Report.Flag> flags = new HashSet<>();
+    if (proven) {
+      flags.add(Report.Flag.PROVEN);
+    }
+    if (leading) {
+      flags.add(Report.Flag.LEADING);
+    }
+    return new Report(
+        kind,
+        state == ProcessStatus.State.REFUSED ? VolumeUse.REFUSED : VolumeUse.OWN,
+        address,
+        history,
+        generations,
+        new Term(1),
+        getPosition(),
+        proven ? getPosition() : null,
+        planId,
+        null,
+        List.of(),
+        flags);
+  }
+
+  private static GenerationId createGenerationId() {
+    return new GenerationId(UUID.randomUUID());
+  }
+}

@@ -1,0 +1,95 @@
+package io.rejoindb.admin.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryOperationsTest {
+  private static final GroupId GROUP = new GroupId(0);
+
+  @TempDir Path directory;
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void createClusterWithTwoWaitingGroups() throws IOException {
+    cluster = FakeCluster.createHealthy(directory, 3);
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    cluster.loseQuorum(new GroupId(1), "orders-1-4");
+  }
+
+  @Test
+  void declaresMembersOfSeveralGroupsLostOnEveryRunningMember() {
+    assertThat(declareLost("orders-0-2", "orders-1-4"))
+        .hasSize(2)
+        .allMatch(LossDeclarer.Outcome::succeeded);
+
+    GenerationId expectedGeneration = cluster.getProcess("orders-0-2").generations.getFirst();
+    assertThat(cluster.sentActions)
+        .filteredOn(sent -> sent.group().equals(GROUP))
+        .hasSize(5)
+        .allMatch(sent ->
+            ((AdminAction.DeclareLost) sent.action()).generation().id().equals(expectedGeneration));
+  }
+
+  @Test
+  void doesNotDeclareARunningMemberLost() {
+    assertThat(declareLost("orders-0-1")).singleElement().matches(outcome -> !outcome.succeeded());
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void declaresNobodyLostIfOneNameIsMistyped() {
+    assertThatThrownBy(() -> declareLost("orders-0-2", "order-1-4"))
+        .hasMessageContaining("order-1-4 is not a data member");
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void failsIfFewerThanAMajorityHoldTheDeclaration() {
+    cluster.getProcess("orders-0-0").running = false;
+    cluster.getProcess("orders-0-1").running = false;
+
+    assertThat(declareLost("orders-0-2").getFirst().detail())
+        .contains("2 replicas accepted the declaration, but 3 must");
+  }
+
+  @Test
+  void forcesRecoveryFromTheMostUpToDateLog() {
+    cluster.getProcess("orders-0-3").lastIndex++;
+
+    new ForcedRecovery(cluster.client)
+        .recoverGroup(GROUP, FakeCluster.createPoller(Duration.ofSeconds(30)));
+
+    assertThat(cluster.sentActions)
+        .extracting(sent -> sent.target().value())
+        .containsExactly("orders-0-3");
+  }
+
+  @Test
+  void leavesServingAndMerelyWaitingGroupsAlone() {
+    ForcedRecovery recovery = new ForcedRecovery(cluster.client);
+
+    assertThat(recovery.findEligibleGroups()).isEmpty();
+    assertThat(recovery.recoverGroup(new GroupId(2), FakeCluster.createPoller(Duration.ZERO)))
+        .contains("nothing was changed");
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  private List<LossDeclarer.Outcome> declareLost(String... names) {
+    return new LossDeclarer(cluster.client)
+        .declareLost(Stream.of(names).map(MemberName::new).toList());
+  }
+}

@@ -1,0 +1,86 @@
+package io.rejoindb.admin.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RollingRestartTest {
+  private static final GroupId GROUP = new GroupId(0);
+
+  @TempDir Path directory;
+  private FakeCluster cluster;
+  private final List<String> hookCalls = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = FakeCluster.createHealthy(directory, 1);
+  }
+
+  @Test
+  void restartsAStoppedMemberFirstThenFollowersThenTheLeaderThenTheWitness() {
+    cluster.getProcess("orders-0-3").running = false;
+
+    RollingRestart.Result result = runRestart(this::restartAndAdmit);
+
+    assertThat(result.failures()).isEmpty();
+    assertThat(hookCalls)
+        .containsExactly(
+            "orders-0-3",
+            "orders-0-1",
+            "orders-0-2",
+            "orders-0-4",
+            "orders-0-0",
+            "orders-witness-0");
+  }
+
+  @Test
+  void stopsIfTheHookDidNotReplaceTheProcess() {
+    RollingRestart.Result result = runRestart(_ -> {});
+
+    assertThat(hookCalls).containsExactly("orders-0-1");
+    assertThat(result.restarted()).isEmpty();
+    assertThat(result.failures()).singleElement().asString().contains("orders-0-1: timed out");
+  }
+
+  @Test
+  void doesNotTakeTheLastSpareVoterAfterAnUnrelatedFailure() {
+    RollingRestart.Result result =
+        runRestart(member -> {
+          restartAndAdmit(member);
+          cluster.getProcess("orders-0-4").running = false;
+        });
+
+    assertThat(hookCalls).containsExactly("orders-0-1");
+    assertThat(result.failures()).singleElement().asString().contains("last spare voter");
+  }
+
+  private void restartAndAdmit(MemberStatus member) {
+    cluster.getProcesses(GROUP).stream()
+        .filter(process -> process.name.equals(member.name()))
+        .forEach(FakeProcess::restart);
+    cluster.admit(GROUP, member.name(), Role.VOTER);
+  }
+
+  /** The fake changes only within the hook, so the timeout cannot end a wait that would succeed. */
+  private RollingRestart.Result runRestart(RollingRestart.Hook hook) {
+    RollingRestart.Hook recordingHook =
+        member -> {
+          hookCalls.add(member.name().value());
+          hook.restart(member);
+        };
+    return new RollingRestart(cluster.client, recordingHook, Duration.ofMillis(100), _ -> {})
+        .run(List.of(GROUP), _ -> true, 4);
+  }
+}

@@ -1,0 +1,162 @@
+package io.rejoindb.admin.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupAnalysisTest {
+  private static final GroupId GROUP = new GroupId(0);
+
+  @TempDir Path directory;
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = FakeCluster.createHealthy(directory, 1);
+  }
+
+  @Test
+  void reportsAHealthyGroupWithTheDocumentedJsonFields() {
+    JsonObject group =
+        JsonParser.parseString(Json.format(cluster.client.getStatus()))
+            .getAsJsonObject()
+            .getAsJsonArray("groups")
+            .get(0)
+            .getAsJsonObject();
+    JsonObject member = group.getAsJsonArray("members").get(1).getAsJsonObject();
+
+    assertThat(group.toString())
+        .contains(
+            "\"id\":0",
+            "\"available\":true",
+            "\"leader\":\"orders-0-0\"",
+            "\"term\":1",
+            "\"voter_count\":5",
+            "\"waiting_for\":[]",
+            "\"healthy\":true");
+    assertThat(member.toString())
+        .contains(
+            "\"name\":\"orders-0-1\"",
+            "\"address\":\"127.0.0.1:7003\"",
+            "\"state\":\"follower\"",
+            "\"generation\":1",
+            "\"reason\":");
+  }
+
+  @Test
+  void distinguishesMatchingStaleAndEmptyVolumes() {
+    cluster.getProcess("orders-0-1").restart();
+    cluster.getProcess("orders-0-2").restart();
+    cluster.getProcess("orders-0-2").restart();
+    cluster.getProcess("orders-0-3").wipe();
+
+    assertMember("orders-0-1", MemberState.UNPROVEN, "a matching volume");
+    assertMember("orders-0-2", MemberState.UNPROVEN, "a stale volume");
+    assertMember("orders-0-3", MemberState.UNPROVEN, "an empty volume");
+    assertThat(getStatus().voterCount()).isEqualTo(2);
+  }
+
+  @Test
+  void passesOnWhoOwnsARefusedVolumeAndWhoHoldsALock() {
+    cluster.getProcess("orders-0-1").state = ProcessStatus.State.REFUSED;
+    cluster.getProcess("orders-0-1").detail = "it belongs to orders-7-1";
+    cluster.getProcess("orders-0-2").state = ProcessStatus.State.WAITING_FOR_LOCK;
+    cluster.getProcess("orders-0-2").detail = "held by process 42";
+
+    assertMember("orders-0-1", MemberState.REFUSED, "it belongs to orders-7-1");
+    assertMember("orders-0-2", MemberState.UNPROVEN, "held by process 42");
+  }
+
+  @Test
+  void showsALearnersLag() {
+    FakeProcess learner = cluster.getProcess("orders-0-1");
+    learner.wipe();
+    cluster.admit(GROUP, learner.name, Role.LEARNER);
+    learner.lastIndex = 99_000;
+
+    assertMember("orders-0-1", MemberState.LEARNER, "1000 entries behind");
+  }
+
+  @Test
+  void doesNotCountAZombieThatBelievesItIsProven() {
+    FakeProcess process = cluster.getProcess("orders-0-1");
+    List<GenerationId> zombieGenerations = process.generations;
+    process.restart();
+    cluster.admit(GROUP, process.name, Role.VOTER);
+    process.generations = zombieGenerations;
+
+    assertMember("orders-0-1", MemberState.UNPROVEN, "admitted another process");
+    assertThat(getStatus().voterCount()).isEqualTo(4);
+  }
+
+  @Test
+  void findsAMovedMemberThroughTheMembershipWhenTheAddressFileIsLate() {
+    FakeProcess process = cluster.getProcess("orders-0-1");
+    process.address = new Address("127.0.0.1", 9000);
+    cluster.admit(GROUP, process.name, Role.VOTER);
+
+    assertThat(getStatus().healthy()).isTrue();
+    assertThat(getStatus().findMember(process.name).orElseThrow().address())
+        .isEqualTo(process.address);
+  }
+
+  @Test
+  void namesTheAwaitedMemberEvenIfTheFirstResponderOnlyYields() {
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    cluster.getProcess("orders-0-0").obstacle =
+        new RecoveryObstacle(RecoveryObstacle.Kind.YIELDING, List.of(), "");
+
+    assertThat(getStatus().available()).isFalse();
+    assertThat(getStatus().waitingFor()).containsExactly(new MemberName("orders-0-2"));
+  }
+
+  @Test
+  void allowsAStopOnlyIfASpareVoterRemains() {
+    assertThat(checkStop("orders-0-0").safe()).isTrue();
+    assertThat(checkStop("orders-0-0", "orders-witness-0").reason()).contains("last spare voter");
+    assertThat(checkStop("orders-0-0", "orders-0-1", "orders-0-2").reason())
+        .contains("lose its quorum");
+
+    cluster.getProcess("orders-0-4").running = false;
+    assertThat(checkStop("orders-0-1").safe()).isFalse();
+    cluster.getProcess("orders-0-3").running = false;
+    assertThat(checkStop("orders-0-4").safe()).as("stopping a non-voter costs nothing").isTrue();
+
+    cluster.setLeader(GROUP, null);
+    assertThat(checkStop("orders-0-4").safe()).isFalse();
+  }
+
+  private StopSafety checkStop(String... names) {
+    return cluster.client.checkSafeToStop(
+        Stream.of(names).map(MemberName::new).collect(Collectors.toSet()));
+  }
+
+  private GroupStatus getStatus() {
+    return cluster.client.getGroupStatus(GROUP);
+  }
+
+  private void assertMember(String name, MemberState expectedState, String expectedReason) {
+    MemberStatus member = getStatus().findMember(new MemberName(name)).orElseThrow();
+    assertThat(member.state()).isEqualTo(expectedState);
+    assertThat(member.reason()).contains(expectedReason);
+  }
+}

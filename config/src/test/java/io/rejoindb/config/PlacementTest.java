@@ -1,0 +1,77 @@
+package io.rejoindb.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlacementTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 400, 5, 1);
+
+  @Test
+  void putsTheWitnessInTheZoneThatHasOneDataMember() {
+    Placement placement = Placement.compute(LAYOUT, createMachines(600, 3), 7000);
+
+    for (GroupId group : LAYOUT.getGroups()) {
+      List<Address> addresses =
+          LAYOUT.getMembers(group).stream().map(placement.addresses()::get).toList();
+      String witnessZone =
+          getZone(placement.addresses().get(LAYOUT.getWitnesses(group).getFirst()));
+      assertThat(addresses).filteredOn(address -> getZone(address).equals(witnessZone)).hasSize(1);
+      assertThat(addresses).extracting(Address::host).doesNotHaveDuplicates();
+    }
+    assertThat(placement.zoneRiskGroups()).isEmpty();
+    assertThat(placement.machineRiskGroups()).isEmpty();
+  }
+
+  @Test
+  void balancesMachinesAndNeverReusesAPort() {
+    Collection<Address> addresses =
+        Placement.compute(LAYOUT, createMachines(600, 3), 7000).addresses().values();
+
+    assertThat(addresses).hasSize(2_008).doesNotHaveDuplicates();
+    assertThat(
+            addresses.stream()
+                .collect(Collectors.groupingBy(Address::host, Collectors.counting()))
+                .values())
+        .hasSize(600)
+        .allSatisfy(processCount -> assertThat(processCount).isBetween(3L, 4L));
+  }
+
+  @Test
+  void reportsThatTwoZonesCannotSurviveTheLossOfOne() {
+    Placement placement = Placement.compute(LAYOUT, createMachines(20, 2), 7000);
+
+    assertThat(placement.zoneRiskGroups()).hasSize(400);
+    assertThat(placement.machineRiskGroups()).isEmpty();
+  }
+
+  @Test
+  void rejectsAMachineThatIsListedTwiceInDifferentCase(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("machines"), "db1 a\r\nDB1 b\r\n");
+
+    assertThatThrownBy(() -> Placement.readMachines(file))
+        .hasMessageContaining(":2: db1 is listed twice");
+  }
+
+  private static List<Placement.Machine> createMachines(int machineCount, int zoneCount) {
+    return IntStream.range(0, machineCount)
+        .mapToObj(index ->
+            new Placement.Machine("z" + index % zoneCount + "-" + index, "z" + index % zoneCount))
+        .toList();
+  }
+
+  private static String getZone(Address address) {
+    return address.host().substring(0, 2);
+  }
+}
