@@ -50,6 +50,7 @@ assemble_image
 image=$build_directory/images/$(<"$work_directory/image/lib/build-id")
 if [[ ! -d $image ]]; then
   mv "$work_directory/image" "$image"
+  "$image/rejoindb" create-aot-cache || echo "Continuing without the AOT cache; starts are slower."
 fi
 ln -sfn "images/${image##*/}" "$build_directory/current"
 mv "$work_directory/stamp" "$build_directory/stamp"

@@ -51,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       PlacementCommand.class,
       DashboardCommand.class,
+      CreateAotCacheCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       InspectCommand.class,

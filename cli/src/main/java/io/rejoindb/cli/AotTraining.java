@@ -1,0 +1,133 @@
+package io.rejoindb.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.HttpTransport;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.ClusterInitializer;
+import io.rejoindb.admin.protocol.Endpoints;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.lifecycle.ServerProcess;
+import io.rejoindb.testbed.cluster.PortRange;
+import io.rejoindb.testbed.load.CheckedLoad;
+import io.rejoindb.testbed.load.ClusterClients;
+import io.rejoindb.testbed.load.LoadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Takes a group of three and a witness, all in this JVM, through a first start, load, a restart of
+ * the leader and a cold restart, so that the AOT cache holds the classes and profiles of each.
+ */
+final class AotTraining {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("training", 1, 3, 1);
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(1);
+
+  private record Member(ServerProcess process, Thread thread) {}
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final AdminClient admin;
+  private final Map<MemberName, Member> members = new HashMap<>();
+
+  private AotTraining(Path directory, ClusterConfig config) {
+    this.directory = directory;
+    this.config = config;
+    this.admin = AdminClient.open(config);
+  }
+
+  /** Runs the workload, with all its files in {@code directory}. */
+  static void runWorkload(Path directory) throws IOException, InterruptedException {
+    try (PortRange ports =
+        PortRange.reserve(LAYOUT.getAllProcesses().size() * Ports.PORTS_PER_PROCESS)) {
+      new AotTraining(
+              directory, ConfigCreator.createCluster(directory, LAYOUT, ports.getBasePort()))
+          .runSteps();
+    }
+  }
+
+  private void runSteps() throws IOException, InterruptedException {
+    startMembers();
+    ClusterInitializer.initialize(admin, new Poller(STEP_TIMEOUT, _ -> {}));
+    admin.waitUntilHealthy(STEP_TIMEOUT);
+    try (RejoinClient client = ClusterClients.createBuilder(config, null).build();
+        CheckedLoad load =
+            CheckedLoad.start(
+                client,
+                LAYOUT,
+                LoadOptions.builder().rates(500, 2_000).build(),
+                directory.resolve("history"))) {
+      Thread.sleep(LOAD_DURATION);
+      restartMembers(List.of(requireNonNull(admin.getStatus().groups().getFirst().leader())));
+      load.stop();
+    }
+    restartMembers(LAYOUT.getAllProcesses());
+    RootCommand.createCommandLine().execute("status", "--config", config.getFile().toString());
+    requestMetrics();
+    stopMembers(LAYOUT.getAllProcesses());
+  }
+
+  private void requestMetrics() throws IOException {
+    MemberName name = LAYOUT.getAllProcesses().getFirst();
+    Address address = AddressBook.open(config, null).findAddress(name).orElseThrow();
+    new HttpTransport(config)
+        .send(
+            name, address, new HttpTransport.Request(Endpoints.METRICS, null, null, STEP_TIMEOUT));
+  }
+
+  private void restartMembers(List<MemberName> names) throws IOException, InterruptedException {
+    stopMembers(names);
+    startMembers();
+    admin.waitUntilHealthy(STEP_TIMEOUT);
+  }
+
+  private void startMembers() throws IOException {
+    for (MemberName name : LAYOUT.getAllProcesses()) {
+      if (!members.containsKey(name)) {
+        members.put(name, startMember(name));
+      }
+    }
+  }
+
+  private Member startMember(MemberName name) throws IOException {
+    Path volume = Files.createDirectories(directory.resolve(name.value()));
+    String command = LAYOUT.isWitness(name) ? "witness" : "replica";
+    ServerOptions options =
+        ServerOptions.parse(
+                command,
+                "--config",
+                config.getFile().toString(),
+                "--name",
+                name.value(),
+                "--volume",
+                volume.toString())
+            .orElseThrow();
+    ServerProcess process = new ServerProcess(options, System.err::println);
+    return new Member(process, Thread.ofPlatform().daemon().start(new FutureTask<>(process::run)));
+  }
+
+  private void stopMembers(List<MemberName> names) throws InterruptedException {
+    List<Member> stopping =
+        names.stream().map(name -> requireNonNull(members.remove(name))).toList();
+    stopping.forEach(member -> member.process().requestStop("the training run restarts it"));
+    for (Member member : stopping) {
+      member.thread().join();
+    }
+  }
+}
