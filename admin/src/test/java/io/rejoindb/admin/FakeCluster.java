@@ -153,7 +153,7 @@ public final class FakeCluster implements ProcessGateway {
             : groups.stream()
                 .map(group -> new ProcessStatus.Core(group, createCore(group, name)))
                 .toList();
-    String json = Json.format(new ProcessStatus(name, process.state, process.detail, cores));
+    String json = Json.format(new ProcessStatus(name, process.state, process.detail, cores, null));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

@@ -75,7 +75,7 @@ final class AotTraining {
                 directory.resolve("history"))) {
       Thread.sleep(LOAD_DURATION);
       restartMembers(List.of(requireNonNull(admin.getStatus().groups().getFirst().leader())));
-      load.stop();
+      System.out.println(load.finishWithoutCheck().toText());
     }
     restartMembers(LAYOUT.getAllProcesses());
     RootCommand.createCommandLine().execute("status", "--config", config.getFile().toString());

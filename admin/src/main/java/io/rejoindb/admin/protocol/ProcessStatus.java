@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one replica or witness process says about itself.
@@ -12,7 +13,12 @@ import java.util.Optional;
  * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
  * @param cores one entry for each group whose consensus core runs in the process
  */
-public record ProcessStatus(MemberName name, State state, String detail, List<Core> cores) {
+public record ProcessStatus(
+    MemberName name,
+    State state,
+    String detail,
+    List<Core> cores,
+    @Nullable SnapshotCopy snapshotCopy) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,
@@ -26,6 +32,9 @@ public record ProcessStatus(MemberName name, State state, String detail, List<Co
 
   /** The status of the process's core for {@code group}. */
   public record Core(GroupId group, ReplicaStatus status) {}
+
+  /** The progress of a snapshot that the process copies. The size is 0 until it is known. */
+  public record SnapshotCopy(MemberName source, long copiedBytes, long sizeBytes) {}
 
   public ProcessStatus {
     cores = List.copyOf(cores);

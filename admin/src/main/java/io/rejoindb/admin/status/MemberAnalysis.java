@@ -4,6 +4,7 @@ import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.Optional;
@@ -24,7 +25,9 @@ final class MemberAnalysis {
   MemberStatus analyze(Seat seat) {
     Observation observation = view.getObservation(seat.name());
     ReplicaStatus core = observation.findCore(view.group()).orElse(null);
-    Long lag = core == null || seat.isWitness() ? null : computeLag(core);
+    boolean hasLog =
+        !seat.isWitness() && core != null && core.report().volumeUse() == VolumeUse.OWN;
+    Long lag = core == null || !hasLog ? null : computeLag(core);
     Verdict verdict = decideState(seat, observation, core, lag);
     return new MemberStatus(
         seat.name(),
@@ -53,6 +56,11 @@ final class MemberAnalysis {
       return new Verdict(MemberState.UNPROVEN, explainMissingCore(process));
     }
     Report report = core.report();
+    if (process.snapshotCopy() != null && !report.has(Report.Flag.PROVEN)) {
+      return new Verdict(
+          seat.isHeldBy(report.generation()) ? MemberState.LEARNER : MemberState.UNPROVEN,
+          explainCopy(process.snapshotCopy()));
+    }
     if (!seat.isHeldBy(report.generation())) {
       return new Verdict(MemberState.UNPROVEN, explainUnadmitted(seat, report));
     }
@@ -115,12 +123,17 @@ final class MemberAnalysis {
             + " leader, and whether another process runs under its name.";
   }
 
+  private static String explainCopy(ProcessStatus.SnapshotCopy copy) {
+    return "It is copying a snapshot from %s (%d of %d MiB), and then becomes a voter. No action is needed."
+        .formatted(copy.source(), copy.copiedBytes() >> 20, copy.sizeBytes() >> 20);
+  }
+
   private String explainLearner(Seat seat, @Nullable Long lag) {
     if (leader == null) {
       return "Admitted as a learner; it is promoted once the group has a leader.";
     }
     if (findFollower(seat).filter(FollowerStatus::needsSnapshot).isPresent()) {
-      return "It is copying a snapshot, and then becomes a voter. No action is needed.";
+      return "It needs a snapshot, and then becomes a voter. If this lasts, check its log for the cause.";
     }
     return "It is catching up%s, and then becomes a voter. No action is needed."
         .formatted(lag == null ? "" : " (" + lag + " entries behind)");

@@ -48,8 +48,11 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
    *
    * @param auditLog receives an event for each administrator action; called on worker threads
    */
-  public HttpChannelInitializer(NodeHandle node, Consumer<LoggedEvent> auditLog) {
-    router = new HttpRouter(node, node.getConfig().getSecrets().readPasswordHashes(), auditLog);
+  public HttpChannelInitializer(
+      NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
+    router =
+        new HttpRouter(
+            node, metricSources, node.getConfig().getSecrets().readPasswordHashes(), auditLog);
     ThreadFactory threadFactory = Thread.ofPlatform().name("http").daemon().factory();
     workers =
         new ThreadPoolExecutor(

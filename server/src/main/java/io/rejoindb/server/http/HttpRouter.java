@@ -25,12 +25,18 @@ final class HttpRouter {
   private final NodeHandle node;
   private final NodeInspector inspector;
   private final Probes probes;
+  private final MetricSources metricSources;
   private final PasswordHashes passwordHashes;
   private final Consumer<LoggedEvent> auditLog;
 
-  HttpRouter(NodeHandle node, PasswordHashes passwordHashes, Consumer<LoggedEvent> auditLog) {
+  HttpRouter(
+      NodeHandle node,
+      MetricSources metricSources,
+      PasswordHashes passwordHashes,
+      Consumer<LoggedEvent> auditLog) {
     this.node = node;
-    this.inspector = new NodeInspector(node);
+    this.metricSources = metricSources;
+    this.inspector = new NodeInspector(node, metricSources);
     this.probes = new Probes(node, inspector);
     this.passwordHashes = passwordHashes;
     this.auditLog = auditLog;
@@ -80,7 +86,7 @@ final class HttpRouter {
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getStatus()));
       case Endpoints.EVENTS ->
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getEvents()));
-      case Endpoints.METRICS -> Metrics.format(inspector.getStatus());
+      case Endpoints.METRICS -> Metrics.format(inspector.getStatus(), metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
       case Endpoints.READY_PROBE -> probes.checkReady();
       case Endpoints.SAFE_TO_STOP_PROBE -> probes.checkSafeToStop();

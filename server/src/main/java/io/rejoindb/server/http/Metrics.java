@@ -1,14 +1,8 @@
 package io.rejoindb.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.consensus.model.MemberName;
@@ -18,26 +12,26 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.LinkedHashMap;
+import io.rejoindb.server.frontend.FrontendCounter;
+import io.rejoindb.server.frontend.FrontendMetrics;
+import io.rejoindb.server.volume.StorageMetrics;
+import io.rejoindb.server.volume.TransferProgress;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The Prometheus metrics of one process, derived from its status when they are scraped. */
+/** The Prometheus metrics of one process, collected when they are scraped. */
 final class Metrics {
-  private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
+  private final MetricSet samples = new MetricSet();
 
   private Metrics() {}
 
-  static HttpResult format(ProcessStatus status) {
+  static HttpResult format(ProcessStatus status, MetricSources sources) {
     Metrics metrics = new Metrics();
     Labels labels = Labels.of("member", status.name().value());
     for (ProcessStatus.State state : ProcessStatus.State.values()) {
-      metrics.addFlag(
+      metrics.samples.addFlag(
           "process_state",
           "1 for the present state of the process.",
           labels.add("state", state.name().toLowerCase(Locale.ROOT)),
@@ -46,32 +40,34 @@ final class Metrics {
     for (ProcessStatus.Core core : status.cores()) {
       metrics.addCore(labels.add("group", core.group().toString()), core.status());
     }
-    return new HttpResult(
-        HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.formatText());
+    sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
+    sources.findFrontendMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
+    sources.findTransferProgress().ifPresent(transfer -> metrics.addTransfer(labels, transfer));
+    return metrics.samples.createResult();
   }
 
   private void addCore(Labels labels, ReplicaStatus core) {
     Report report = core.report();
-    addFlag(
+    samples.addFlag(
         "proven", "1 if the process is a proven voter.", labels, report.has(Report.Flag.PROVEN));
-    addFlag("serving", "1 if the process is the serving leader.", labels, core.serving());
-    addFlag(
+    samples.addFlag("serving", "1 if the process is the serving leader.", labels, core.serving());
+    samples.addFlag(
         "storage_stalled",
         "1 if a write exceeds timing.storage_timeout.",
         labels,
         report.has(Report.Flag.STALLED));
-    addGauge("term", "The current term.", labels, report.term().value());
-    addGauge(
+    samples.addGauge("term", "The current term.", labels, report.term().value());
+    samples.addGauge(
         "last_index",
         "The index of the last log entry.",
         labels,
         report.lastPosition().index().value());
-    addGauge(
+    samples.addGauge(
         "commit_index",
         "The highest index known to be committed.",
         labels,
         core.commitPosition().index().value());
-    addGauge(
+    samples.addGauge(
         "applied_index",
         "The highest index in the record store.",
         labels,
@@ -82,7 +78,7 @@ final class Metrics {
     RecoveryObstacle obstacle = core.obstacle();
     if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS) {
       for (MemberName name : obstacle.members()) {
-        addFlag(
+        samples.addFlag(
             "waiting_for_member",
             "1 for each member that recovery waits for.",
             labels.add("awaited", name.value()),
@@ -92,7 +88,7 @@ final class Metrics {
   }
 
   private void addLeader(Labels labels, ReplicaStatus core) {
-    addGauge(
+    samples.addGauge(
         "spare_voters",
         "Responsive voters beyond the quorum; from the leader.",
         labels,
@@ -106,7 +102,7 @@ final class Metrics {
       }
     }
     lagByName.forEach((name, lag) ->
-        addGauge(
+        samples.addGauge(
             "follower_lag_entries",
             "Committed entries that a member lacks; from the leader.",
             labels.add("follower", name.value()),
@@ -118,25 +114,47 @@ final class Metrics {
     return seat != null && seat.isWitness();
   }
 
-  private void addFlag(String name, String help, Labels labels, boolean value) {
-    addGauge(name, help, labels, value ? 1 : 0);
+  private void addStorage(Labels labels, StorageMetrics storage) {
+    samples.addCounter("syncs", "Batches written and synced.", labels, storage.getSyncCount());
+    samples.addCounter(
+        "sync_seconds",
+        "Time that those batches took.",
+        labels,
+        storage.getSyncNanos() / MetricSet.NANOS_PER_SECOND);
+    samples.addCounter(
+        "slow_syncs",
+        "Batches that took more than " + StorageMetrics.SLOW_SYNC_THRESHOLD.toMillis() + " ms.",
+        labels,
+        storage.getSlowSyncCount());
   }
 
-  private void addGauge(String name, String help, Labels labels, long value) {
-    gauges
-        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name("rejoindb_" + name).help(help))
-        .dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value((double) value).build());
-  }
-
-  private String formatText() {
-    MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
-    gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create().write(output, snapshots.build());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private void addFrontend(Labels labels, FrontendMetrics frontend) {
+    for (FrontendCounter counter : FrontendCounter.values()) {
+      samples.addCounter(
+          "client_" + counter.name().toLowerCase(Locale.ROOT),
+          counter.getDescription(),
+          labels,
+          frontend.getCount(counter));
     }
-    return output.toString(UTF_8);
+    samples.addHistogram(
+        "read_seconds",
+        "Time from a read's arrival to its reply.",
+        labels,
+        frontend.getReadLatency());
+    samples.addHistogram(
+        "write_seconds",
+        "Time from a write's arrival to its reply.",
+        labels,
+        frontend.getWriteLatency());
+  }
+
+  private void addTransfer(Labels labels, TransferProgress transfer) {
+    samples.addGauge(
+        "snapshot_copied_bytes",
+        "Received part of the snapshot being copied.",
+        labels,
+        transfer.completedBytes());
+    samples.addGauge(
+        "snapshot_size_bytes", "Size of the snapshot being copied.", labels, transfer.totalBytes());
   }
 }

@@ -24,8 +24,10 @@ final class NodeInspector {
   private static final long CORE_TIMEOUT_SECONDS = 5;
 
   private final NodeHandle node;
+  private final MetricSources metricSources;
 
-  NodeInspector(NodeHandle node) {
+  NodeInspector(NodeHandle node, MetricSources metricSources) {
+    this.metricSources = metricSources;
     this.node = node;
   }
 
@@ -37,7 +39,15 @@ final class NodeInspector {
     calls.forEach((group, call) ->
         waitForCore(call).ifPresent(status -> cores.add(new ProcessStatus.Core(group, status))));
     NodeState state = node.getState();
-    return new ProcessStatus(node.getName(), convertPhase(state.phase()), state.reason(), cores);
+    ProcessStatus.SnapshotCopy snapshotCopy =
+        metricSources
+            .findTransferProgress()
+            .map(progress ->
+                new ProcessStatus.SnapshotCopy(
+                    progress.source(), progress.completedBytes(), progress.totalBytes()))
+            .orElse(null);
+    return new ProcessStatus(
+        node.getName(), convertPhase(state.phase()), state.reason(), cores, snapshotCopy);
   }
 
   RecentEvents getEvents() {

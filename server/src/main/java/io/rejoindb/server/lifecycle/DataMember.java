@@ -22,12 +22,15 @@ import io.rejoindb.server.balance.LeaderBalancer;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.core.CoreObserver;
 import io.rejoindb.server.frontend.Frontend;
+import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.Gossip;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.GroupView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
+import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -36,6 +39,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +60,7 @@ final class DataMember implements Member {
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
 
+  private volatile @Nullable ThreadedReplicaStorage latestStorage;
   private boolean drained;
 
   DataMember(Node node) {
@@ -122,9 +127,25 @@ final class DataMember implements Member {
                 node, base -> newCore.submitEvent(replica -> replica.onLogCompacted(base))));
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
+    latestStorage = storage;
     newCore.start(state, log, storage, gossip);
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);
+  }
+
+  @Override
+  public Optional<StorageMetrics> findStorageMetrics() {
+    return Optional.ofNullable(latestStorage).map(ThreadedReplicaStorage::getMetrics);
+  }
+
+  @Override
+  public Optional<FrontendMetrics> findFrontendMetrics() {
+    return Optional.of(frontend.getMetrics());
+  }
+
+  @Override
+  public Optional<TransferProgress> findTransferProgress() {
+    return Optional.ofNullable(latestStorage).map(ThreadedReplicaStorage::getTransferProgress);
   }
 
   @Override

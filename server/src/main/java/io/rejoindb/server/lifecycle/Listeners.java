@@ -36,7 +36,8 @@ final class Listeners {
         new PortListener(
             addresses.getSocketAddress(Ports.getPeerPort(addresses.listenAddress())),
             address -> node.getConnector().createListener().bind(address)));
-    ChannelHandler httpHandler = new HttpChannelInitializer(node, node.getEventLog()::logEvent);
+    ChannelHandler httpHandler =
+        new HttpChannelInitializer(node, member, node.getEventLog()::logEvent);
     httpListener =
         new PortListener(
             addresses.getSocketAddress(Ports.getHttpPort(addresses.listenAddress())),

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.server.http.MetricSources;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.Closeable;
@@ -9,9 +10,9 @@ import java.util.List;
 
 /**
  * What differs between a data replica and a witness. The defaults suit a member without data and
- * clients. Called on the main thread.
+ * clients. Called on the main thread, except for the metrics.
  */
-interface Member {
+interface Member extends MetricSources {
   /** A volume of this member, with the storage threads that serve its cores. */
   interface OpenVolume extends Closeable {
     /** Stops the storage and durably gives up the volume's data. Only {@link #close} follows. */

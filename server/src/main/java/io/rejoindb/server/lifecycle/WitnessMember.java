@@ -10,6 +10,7 @@ import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.volume.NoLogStorage;
+import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.WitnessVolume;
@@ -17,8 +18,10 @@ import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A witness process: one core per group, all on one event loop and one volume. */
 final class WitnessMember implements Member {
@@ -27,8 +30,15 @@ final class WitnessMember implements Member {
   /** Never restarted, also after the volume is reopened. */
   private final Set<GroupId> supersededGroups = ConcurrentHashMap.newKeySet();
 
+  private volatile @Nullable StorageMetrics storageMetrics;
+
   WitnessMember(Node node) {
     this.node = node;
+  }
+
+  @Override
+  public Optional<StorageMetrics> findStorageMetrics() {
+    return Optional.ofNullable(storageMetrics);
   }
 
   @Override
@@ -46,6 +56,7 @@ final class WitnessMember implements Member {
     List<DurableState> states = groups.stream().map(volume::getState).toList();
     ThreadedWitnessStorage storage =
         new ThreadedWitnessStorage(volume, node.getEventLoop(), new StorageEvents(node, _ -> {}));
+    storageMetrics = storage.getMetrics();
     for (int index = 0; index < groups.size(); index++) {
       new WitnessedGroup(groups.get(index), storage, states.get(index)).start();
     }

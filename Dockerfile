@@ -1,0 +1,13 @@
+FROM eclipse-temurin:25-jdk AS build
+WORKDIR /source
+COPY . .
+RUN mkdir /opt/rejoindb \
+  && tar -xzf "$(scripts/build-distribution.sh)" -C /opt/rejoindb --strip-components=1
+
+FROM eclipse-temurin:25-jdk
+COPY --from=build /opt/rejoindb /opt/rejoindb
+RUN /opt/rejoindb/rejoindb create-aot-cache \
+  && ln -s /opt/rejoindb/rejoindb /usr/local/bin/rejoindb
+USER 10001:10001
+EXPOSE 7000 7001 7002
+ENTRYPOINT ["rejoindb"]

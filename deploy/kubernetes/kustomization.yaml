@@ -1,0 +1,4 @@
+resources:
+  - service.yaml
+  - group.yaml
+  - witness.yaml

@@ -1,0 +1,47 @@
+# Example alerts. docs/runbook.md says what to do about each.
+groups:
+  - name: rejoindb
+    rules:
+      - alert: RejoindbGroupUnavailable
+        expr: max by (job, group) (rejoindb_serving) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} has no serving leader"
+      - alert: RejoindbWaitingForMember
+        expr: max by (job, group, awaited) (rejoindb_waiting_for_member) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} cannot recover without {{ $labels.awaited }}"
+      - alert: RejoindbNoSpareVoter
+        expr: min by (job, group) (rejoindb_spare_voters) < 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure stops group {{ $labels.group }}"
+      - alert: RejoindbVolumeRefused
+        expr: rejoindb_process_state{state="refused"} == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} runs on a volume that is not its own"
+      - alert: RejoindbStorageBlocked
+        expr: |
+          max by (job, member) (rejoindb_storage_stalled or rejoindb_process_state{state="disk_full"}) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} cannot write to its volume"
+      - alert: RejoindbSlowFsync
+        expr: rate(rejoindb_slow_syncs_total[5m]) / rate(rejoindb_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than 1% of the fsyncs of {{ $labels.member }} take over 10 ms"
+      - alert: RejoindbMemberUnproven
+        expr: min by (job, member) (rejoindb_proven) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} has not become a voter"

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Usage: scripts/build-distribution.sh [OUTPUT_DIRECTORY]
+# Writes rejoindb-VERSION.tar.gz, which runs with only a JDK 25, and prints its path.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+. scripts/find-jdk.sh
+. scripts/select-image.sh
+select_image "$PWD"
+
+version=$("$image/rejoindb" --version)
+name=rejoindb-${version##* }
+output_directory=${1:-target}
+mkdir -p "$output_directory"
+# The AOT cache is valid only for the JDK and the paths with which it was created.
+tar --create --gzip --file "$output_directory/$name.tar.gz" --owner=0 --group=0 \
+  --transform "s,^,$name/," LICENSE docs deploy -C "$image" rejoindb scripts lib
+echo "$output_directory/$name.tar.gz"

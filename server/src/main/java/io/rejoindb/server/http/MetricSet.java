@@ -1,0 +1,78 @@
+package io.rejoindb.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.rejoindb.server.frontend.LatencyHistogram;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The samples of one scrape, in the Prometheus text format. Names get the prefix rejoindb_. */
+final class MetricSet {
+  static final double NANOS_PER_SECOND = 1e9;
+  private static final String PREFIX = "rejoindb_";
+
+  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+  void addFlag(String name, String help, Labels labels, boolean value) {
+    addGauge(name, help, labels, value ? 1 : 0);
+  }
+
+  /** May be called for one name with several label sets. */
+  void addGauge(String name, String help, Labels labels, long value) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value((double) value).build());
+  }
+
+  void addCounter(String name, String help, Labels labels, Number value) {
+    var dataPoint =
+        CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
+    snapshots.metricSnapshot(
+        CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(dataPoint).build());
+  }
+
+  void addHistogram(String name, String help, Labels labels, LatencyHistogram histogram) {
+    ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+    int lastIndex = LatencyHistogram.BUCKET_COUNT - 1;
+    for (int index = 0; index < lastIndex; index++) {
+      buckets.bucket(
+          LatencyHistogram.getUpperBoundNanos(index) / NANOS_PER_SECOND, histogram.getCount(index));
+    }
+    buckets.bucket(Double.POSITIVE_INFINITY, histogram.getCount(lastIndex));
+    var dataPoint =
+        HistogramDataPointSnapshot.builder()
+            .labels(labels)
+            .classicHistogramBuckets(buckets.build())
+            .sum(histogram.getSumNanos() / NANOS_PER_SECOND)
+            .build();
+    snapshots.metricSnapshot(
+        HistogramSnapshot.builder().name(PREFIX + name).help(help).dataPoint(dataPoint).build());
+  }
+
+  HttpResult createResult() {
+    gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, snapshots.build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new HttpResult(
+        HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toString(UTF_8));
+  }
+}

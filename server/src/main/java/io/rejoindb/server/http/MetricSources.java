@@ -1,0 +1,19 @@
+package io.rejoindb.server.http;
+
+import io.rejoindb.server.frontend.FrontendMetrics;
+import io.rejoindb.server.volume.StorageMetrics;
+import io.rejoindb.server.volume.TransferProgress;
+import java.util.Optional;
+
+/** The counters of a process's parts. A part that does not exist at present gives nothing. */
+public interface MetricSources {
+  Optional<StorageMetrics> findStorageMetrics();
+
+  default Optional<FrontendMetrics> findFrontendMetrics() {
+    return Optional.empty();
+  }
+
+  default Optional<TransferProgress> findTransferProgress() {
+    return Optional.empty();
+  }
+}
