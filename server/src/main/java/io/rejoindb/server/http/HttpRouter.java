@@ -14,6 +14,7 @@ import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -125,7 +126,7 @@ final class HttpRouter {
     } finally {
       String detail = action + " from " + call.remoteAddress() + ": " + outcome;
       auditLog.accept(
-          new LoggedEvent(Instant.now(), AUDIT_EVENT_KIND, group, node.getName(), detail));
+          new LoggedEvent(Instant.now().truncatedTo(ChronoUnit.MILLIS), AUDIT_EVENT_KIND, group, node.getName(), detail));
     }
   }
 }
