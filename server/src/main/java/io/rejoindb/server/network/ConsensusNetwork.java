@@ -254,7 +254,8 @@ public final class ConsensusNetwork {
       }
       if (attemptCount >= PERSISTENT_FAILURE_COUNT && addressSources.forgetAddress(target)) {
         refreshAddresses();
-      } else if (attemptCount == PERSISTENT_FAILURE_COUNT && !(cause instanceof ConnectException)) {
+      }
+      if (attemptCount == PERSISTENT_FAILURE_COUNT && !(cause instanceof ConnectException)) {
         problemLog.accept("cannot connect to " + target + ": " + cause.getMessage());
       }
     }

@@ -68,7 +68,6 @@ public final class EventLog {
   }
 
   private void addEvent(String kind, @Nullable GroupId group, MemberName member, String detail) {
-    Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
-    logEvent(new LoggedEvent(time, kind, group, member, detail));
+    logEvent(new LoggedEvent(Instant.now(), kind, group, member, detail));
   }
 }
