@@ -1,0 +1,68 @@
+package io.rejoindb.acceptance.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+
+/** Checks that the fault tests share. */
+final class GroupAssertions {
+  static final GroupId GROUP = new GroupId(0);
+
+  /** A key in slot 3300, which belongs to group 0 of up to four groups. */
+  static final String KEY = "b";
+
+  private GroupAssertions() {}
+
+  static void assertValue(RejoinClient client, String key, String expected) {
+    assertThat(client.execute(Commands.get(key)).map(value -> new String(value, UTF_8)))
+        .contains(expected);
+  }
+
+  /** Asserts that {@code members} answer no read or write, for longer than any recovery delay. */
+  static void assertGroupRefuses(LocalCluster cluster, List<MemberName> members)
+      throws IOException {
+    for (MemberName member : members) {
+      cluster.getProcess(member).waitForEvent("GENERATION_OPENED", LocalCluster.TIMEOUT);
+    }
+    Instant endTime =
+        Instant.now().plus(Duration.ofNanos(2 * cluster.getConfig().getTiming().witnessDelay()));
+    do {
+      for (MemberName member : members) {
+        try (RespConnection connection =
+            new RespConnection(cluster.getProcess(member).getAddress())) {
+          connection.send("GET", KEY);
+          connection.send("SET", KEY, "written without a quorum");
+          assertNotApplied(connection.readReply());
+          assertNotApplied(connection.readReply());
+        }
+      }
+    } while (Instant.now().isBefore(endTime));
+    assertThat(cluster.getAdmin().getGroupStatus(GROUP).available()).isFalse();
+  }
+
+  /** Returns the data members of group 0, the present leader first. */
+  static List<MemberName> listLeaderFirst(LocalCluster cluster) {
+    MemberName leader = cluster.waitForLeader(GROUP);
+    return cluster.getLayout().getMembers(GROUP).stream()
+        .sorted(Comparator.comparing(member -> !member.equals(leader)))
+        .toList();
+  }
+
+  private static void assertNotApplied(Reply reply) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.SimpleError.class, error -> assertThat(error.code()).isIn("NOTAPPLIED", "MOVED"));
+  }
+}
