@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one {@link Replica} in passes. The first event starts a pass and queues its end behind the
- * event loop's current work, so all messages and tasks of one loop iteration share one flush.
- * The core gets the time before each event and before the flush, so that it also notices a pause
- * that began within a pass. Confined to the event loop.
+ * event loop's current work, so all messages and tasks of one loop iteration share one flush. The
+ * core gets the time before each event and before the flush, so that it also notices a pause that
+ * began within a pass. Confined to the event loop.
  */
 final class CoreDriver implements PeerListener {
   private final EventLoop eventLoop;

@@ -126,7 +126,12 @@ final class HttpRouter {
     } finally {
       String detail = action + " from " + call.remoteAddress() + ": " + outcome;
       auditLog.accept(
-          new LoggedEvent(Instant.now().truncatedTo(ChronoUnit.MILLIS), AUDIT_EVENT_KIND, group, node.getName(), detail));
+          new LoggedEvent(
+              Instant.now().truncatedTo(ChronoUnit.MILLIS),
+              AUDIT_EVENT_KIND,
+              group,
+              node.getName(),
+              detail));
     }
   }
 }
