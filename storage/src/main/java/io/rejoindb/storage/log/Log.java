@@ -7,7 +7,6 @@ import io.rejoindb.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * A writable log. One thread appends; another may compact and prepare segments; any may read.
@@ -87,12 +86,12 @@ public final class Log extends LogReader implements Closeable {
     long offset = writer.getOffset();
     if (replacesSuffix || offset + batchBytes > writer.getSizeBytes()) {
       SegmentWriter previous = writer;
-      startSegment(pool.takeSpare(), firstIndex, entries);
+      startSegment(pool.takeSpare().withBufferOf(previous), firstIndex, entries);
       previous.close();
     } else {
       writer.append(batch, batchBytes);
       batchOffsets.record(writer.getId(), entries, offset);
-      updateLayout(current -> current.append(entries));
+      publishEntries(entries);
     }
   }
 
@@ -100,16 +99,18 @@ public final class Log extends LogReader implements Closeable {
    * Drops the oldest segments that hold no entry after {@code lastIndex}, as long as the others
    * have at least {@code retainedBytes}. It does no I/O; {@link #prepareSegment} reuses the files.
    */
-  public void compact(LogIndex lastIndex, long retainedBytes) {
-    updateLayout(current -> {
-      int segmentCount = 0;
-      while (segmentCount + 1 < current.segments().size()
-          && lastIndex.isAtLeast(current.getLastIndex(segmentCount))
-          && current.sumSegmentBytes(segmentCount + 1) >= retainedBytes) {
-        segmentCount++;
-      }
-      return current.removeOldest(segmentCount);
-    });
+  public synchronized void compact(LogIndex lastIndex, long retainedBytes) {
+    LogLayout current = layout;
+    List<Segment> segments = current.segments();
+    long surplusBytes = current.sumSegmentBytes(0) - retainedBytes;
+    int segmentCount = 0;
+    while (segmentCount + 1 < segments.size()
+        && lastIndex.isAtLeast(current.getLastIndex(segmentCount))
+        && surplusBytes >= segments.get(segmentCount).sizeBytes()) {
+      surplusBytes -= segments.get(segmentCount++).sizeBytes();
+    }
+    layout = current.removeOldest(segmentCount);
+    releaseSegments(segments.subList(0, segmentCount));
   }
 
   /** Returns whether the next segment roll can proceed without preallocating. */
@@ -144,7 +145,7 @@ public final class Log extends LogReader implements Closeable {
       Segment segment = new Segment(next.getId(), firstIndex, next.getSizeBytes());
       next.append(new Batch(snapshot.startSegment(segment), entries), batchBytes);
       writer = next;
-      updateLayout(current -> current.startSegment(segment).append(entries));
+      publishSegment(segment, entries);
     } catch (IOException failure) {
       pool.release(next.getId());
       next.close();
@@ -152,18 +153,24 @@ public final class Log extends LogReader implements Closeable {
     }
   }
 
-  /** Publishes a new layout, and then releases the segments that it no longer has. */
-  private synchronized void updateLayout(UnaryOperator<LogLayout> update) {
-    LogLayout previous = layout;
-    LogLayout updated = update.apply(previous);
+  private synchronized void publishEntries(List<LogEntry> entries) {
+    LogLayout current = layout;
+    layout = current.append(entries);
+  }
+
+  private synchronized void publishSegment(Segment segment, List<LogEntry> entries) {
+    LogLayout current = layout;
+    LogLayout updated = current.startSegment(segment).append(entries);
     layout = updated;
-    if (!updated.segments().equals(previous.segments())) {
-      for (Segment segment : previous.segments()) {
-        if (!updated.segments().contains(segment)) {
-          batchOffsets.remove(segment.id());
-          pool.release(segment.id());
-        }
-      }
+    releaseSegments(
+        current.segments().subList(updated.segments().size() - 1, current.segments().size()));
+  }
+
+  /** Follows the publication of a layout without {@code segments}, which readers rely on. */
+  private void releaseSegments(List<Segment> segments) {
+    for (Segment segment : segments) {
+      batchOffsets.remove(segment.id());
+      pool.release(segment.id());
     }
   }
 }

@@ -4,8 +4,8 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * An immutable snapshot of a log's positions and of the segments that hold them, oldest first.
@@ -18,11 +18,12 @@ record LogLayout(LogRange range, List<Segment> segments) {
 
   /** Returns this layout with {@code segment} last, replacing the entries from its first index. */
   LogLayout startSegment(Segment segment) {
-    Stream<Segment> retained =
-        segments.stream().filter(earlier -> segment.firstIndex().isAfter(earlier.firstIndex()));
-    return new LogLayout(
-        range.removeFrom(segment.firstIndex()),
-        Stream.concat(retained, Stream.of(segment)).toList());
+    List<Segment> retained = new ArrayList<>(segments);
+    while (!retained.isEmpty() && retained.getLast().firstIndex().isAtLeast(segment.firstIndex())) {
+      retained.removeLast();
+    }
+    retained.add(segment);
+    return new LogLayout(range.removeFrom(segment.firstIndex()), retained);
   }
 
   /** Returns this layout without its oldest {@code segmentCount} segments. */

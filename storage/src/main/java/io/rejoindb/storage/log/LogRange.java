@@ -72,8 +72,10 @@ public record LogRange(LogPosition base, List<LogPosition> termStarts, LogIndex 
     if (!index.isAfter(base.index()) || index.isAfter(lastIndex.next())) {
       throw new IllegalArgumentException("index " + index + " is outside the log " + this);
     }
-    List<LogPosition> starts =
-        termStarts.stream().filter(start -> index.isAfter(start.index())).toList();
+    List<LogPosition> starts = new ArrayList<>(termStarts);
+    while (!starts.isEmpty() && starts.getLast().index().isAtLeast(index)) {
+      starts.removeLast();
+    }
     return new LogRange(base, starts, index.previous());
   }
 

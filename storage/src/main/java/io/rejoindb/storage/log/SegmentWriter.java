@@ -31,6 +31,12 @@ final class SegmentWriter implements Closeable {
     this.sizeBytes = file.size() / options.blockSize() * options.blockSize();
   }
 
+  /** Takes over the encoding buffer of {@code previous}, so that a roll allocates none. */
+  SegmentWriter withBufferOf(SegmentWriter previous) {
+    reusedBuffer = previous.reusedBuffer;
+    return this;
+  }
+
   SegmentId getId() {
     return id;
   }
