@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.control;
 
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.Report;
@@ -57,13 +58,17 @@ public final class Operator {
     }
   }
 
-  /** Sends {@code force-recover} to the data member with the most up-to-date log. */
-  public void forceRecover() {
-    findMostUpToDateCore()
-        .ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
+  /**
+   * Sends {@code force-recover} to the data member with the most up-to-date log, and returns false
+   * if no member has a log.
+   */
+  public boolean forceRecover() {
+    Optional<CoreHost> best = findMostUpToDateCore();
+    best.ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
+    return best.isPresent();
   }
 
-  /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
+/** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
   public void transferLeadership(@Nullable Member target) {
     for (CoreHost core : cluster.listServingCores()) {
       sendRequest(
@@ -87,9 +92,14 @@ public final class Operator {
         cluster.listProcesses().stream()
             .filter(process -> !process.isPaused() && !process.getMember().isWitness())
             .map(ReplicaProcess::getCore)
-            .filter(Objects::nonNull)
+            .filter(core -> core != null && hasSeatInOwnLog(core))
             .toList();
     return cores.stream().max(Comparator.comparing(core -> core.getStatus().report(), LOG_ORDER));
+  }
+
+  private static boolean hasSeatInOwnLog(CoreHost core) {
+    MembershipEntry entry = core.getStatus().membership();
+    return entry != null && entry.membership().findSeat(core.getIdentity().self().name()) != null;
   }
 
   private static void sendRequest(

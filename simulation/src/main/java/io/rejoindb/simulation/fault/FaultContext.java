@@ -46,6 +46,12 @@ final class FaultContext {
     return random.drawElement(group.scheduler().listMembers());
   }
 
+  /** Draws a subset of the members, of any size. */
+  List<Member> drawMembers() {
+    double share = random.nextDouble(0.2, 1);
+    return group.scheduler().listMembers().stream().filter(_ -> random.drawChance(share)).toList();
+  }
+
   /** Draws how long a fault lasts. Half are short, so that they end within a protocol step. */
   long drawDuration() {
     return random.nextBoolean()

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.fault;
 
+import io.rejoindb.consensus.port.ServingSession;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
@@ -20,6 +21,8 @@ public final class FaultInjector implements Observer {
   /** Keeps the number of processes within the pool of addresses. */
   private static final int MAX_PROCESS_COUNT = 24;
 
+private static final long MAX_LEADER_WAIT = 1_500 * MILLISECOND;
+
   private final Group group;
   private final FaultMix mix;
   private final InitCommand init;
@@ -30,8 +33,10 @@ public final class FaultInjector implements Observer {
   private final NetworkFaults networkFaults;
   private final VolumeFaults volumeFaults;
   private final OperatorFaults operatorFaults;
-  private int remainingTimedCount;
+  private final CompoundFaults compoundFaults;
+private int remainingTimedCount;
   private int remainingAimedCount;
+private long sessionCount;
 
   public FaultInjector(Group group, FaultMix mix, InitCommand init) {
     this.group = group;
@@ -43,7 +48,8 @@ public final class FaultInjector implements Observer {
     this.processFaults = new ProcessFaults(context, supervisor);
     this.networkFaults = new NetworkFaults(context);
     this.volumeFaults = new VolumeFaults(context, supervisor, processFaults, networkFaults);
-    this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
+    this.compoundFaults = new CompoundFaults(context, supervisor, processFaults, networkFaults);
+this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
   }
 
   /** Runs the simulation until the mix's faults have struck, and ends those still in effect. */
@@ -57,6 +63,9 @@ public final class FaultInjector implements Observer {
     group.cluster().listProcesses().forEach(volumeFaults::takeSnapshot);
     while (remainingTimedCount-- > 0) {
       group.environment().loop().runFor(random.drawExponential(mix.meanInterval()));
+      if (random.drawChance(mix.waitForLeaderProbability())) {
+        waitForLeader();
+      }
       volumeFaults.takeSnapshot(drawProcess());
       injectFault(drawTarget());
     }
@@ -68,8 +77,21 @@ public final class FaultInjector implements Observer {
     group.cluster().getNetwork().setQuality(LinkQuality.RELIABLE);
   }
 
+  /** Without this, a dense mix keeps the group down, where it has nothing to lose. */
+  private void waitForLeader() {
+    if (group.cluster().listServingCores().isEmpty()) {
+      long servingCount = sessionCount;
+      group.environment().loop().runUntil(() -> sessionCount > servingCount, MAX_LEADER_WAIT);
+      group.environment().loop().runFor(random.drawLogUniform(MILLISECOND, 100 * MILLISECOND));
+    }
+  }
+
   @Override
-  public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
+  public void onServingStarted(CoreHost core, ServingSession session) {
+    sessionCount++;
+  }
+
+  @Override public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
     if (remainingAimedCount <= 0
         || !mix.triggers().contains(event.kind())
         || !random.drawChance(mix.triggerProbability())) {
@@ -137,14 +159,13 @@ public final class FaultInjector implements Observer {
       case DECLARE_LOST -> operatorFaults.declareLost(member);
       case REPLACE_MEMBER -> operatorFaults.replaceMember(member);
       default -> {
-        applyHarmlessFault(kind, target);
+        applyUnconditionalFault(kind, target);
         yield true;
       }
     };
   }
 
-  /** Applies a fault that damages no member. */
-  private void applyHarmlessFault(FaultKind kind, ReplicaProcess target) {
+  /** Applies a fault that always has an effect. */ private void applyUnconditionalFault(FaultKind kind, ReplicaProcess target) {
     Member member = target.getMember();
     switch (kind) {
       case KILL -> target.crash(ExitCause.KILLED);
@@ -169,11 +190,16 @@ public final class FaultInjector implements Observer {
       case RESET_CONNECTIONS -> group.cluster().getNetwork().resetConnections(target.getAddress());
       case DEGRADE_LINKS -> networkFaults.degradeLinks();
       case HEAL_LINKS -> networkFaults.healLinks();
+      case DROP_ENTRIES -> networkFaults.dropEntriesTo(context.drawMembers(), context.drawDuration());
+      case DROP_MESSAGE_TYPE -> networkFaults.dropMessageType(context.drawMembers());
+      case ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member);
+      case SPLIT_WITH_CLONES -> compoundFaults.splitWithClones(member);
+      case RESHUFFLE -> compoundFaults.reshuffle();
       case TRANSFER_LEADERSHIP ->
           group.operator().transferLeadership(random.nextBoolean() ? member : null);
       case FORCE_RECOVER -> group.operator().forceRecover();
       case RERUN_INIT -> init.start();
-      default -> throw new IllegalArgumentException("fault kind can do damage: " + kind);
+      default -> throw new IllegalArgumentException("fault kind is conditional: " + kind);
     }
   }
 }

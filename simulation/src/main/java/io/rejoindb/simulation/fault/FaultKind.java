@@ -41,6 +41,14 @@ public enum FaultKind {
   RESET_CONNECTIONS(1),
   DEGRADE_LINKS(2),
   HEAL_LINKS(3),
+  /** Some members get heartbeats but no entries. */
+  DROP_ENTRIES(4),
+  DROP_MESSAGE_TYPE(2),
+
+  /** See {@link CompoundFaults}. */
+  ROLL_BACK_BARE_QUORUM(12),
+  SPLIT_WITH_CLONES(8),
+  RESHUFFLE(10),
 
   TRANSFER_LEADERSHIP(2),
   DECLARE_LOST(2),

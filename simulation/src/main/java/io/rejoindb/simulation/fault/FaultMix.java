@@ -12,12 +12,13 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The character of one seed's faults. Leaving out half of the kinds lets the others combine in
+ * The character of one seed's faults. Leaving out many of the kinds lets the others combine in
  * depth, which an even mix of all kinds rarely does.
  *
  * @param weightedKinds each enabled kind, as often as its weight
  * @param triggers the decisions of a core that faults are aimed at
  * @param faultCount how many faults strike at random times; as many again may be aimed
+ * @param waitForLeaderProbability the chance that a timed fault first lets the group recover
  * @param maxDuration the longest downtime, pause or partition, apart from long outages
  * @param strikesDuringInit whether faults begin before the group exists
  */
@@ -26,7 +27,7 @@ public record FaultMix(
     Set<ReplicaEvent.Kind> triggers,
     double triggerProbability,
     int faultCount,
-    long meanInterval,
+    long meanInterval, double waitForLeaderProbability,
     long maxDuration,
     DamagePolicy damagePolicy,
     LinkQuality linkQuality,
@@ -41,6 +42,18 @@ public record FaultMix(
     UNBOUNDED
   }
 
+  /** The decisions after which a membership is on some volumes and not yet committed. */
+  private static final Set<ReplicaEvent.Kind> COMMIT_WINDOWS =
+      Set.of(
+          ReplicaEvent.Kind.RECOVERY_PREPARE_STARTED,
+          ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED,
+          ReplicaEvent.Kind.RECOVERY_USED_PLACEHOLDER,
+          ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
+          ReplicaEvent.Kind.JOINED_MATCHING,
+          ReplicaEvent.Kind.PROMOTED,
+          ReplicaEvent.Kind.DEMOTED,
+          ReplicaEvent.Kind.MARKED_ABSENT);
+
   public static FaultMix draw(SeededRandom random) {
     int policyDraw = random.nextInt(10);
     DamagePolicy policy =
@@ -52,7 +65,7 @@ public record FaultMix(
         drawTriggers(random),
         random.nextDouble(),
         random.nextInt(8, 33),
-        random.drawLogUniform(20 * MILLISECOND, 600 * MILLISECOND),
+        random.drawLogUniform(20 * MILLISECOND, 600 * MILLISECOND), random.nextDouble(),
         random.drawLogUniform(100 * MILLISECOND, 3_000 * MILLISECOND),
         policy,
         random.nextBoolean() ? LinkQuality.RELIABLE : drawLinkQuality(random, 0.05),
@@ -70,9 +83,10 @@ public record FaultMix(
 
   private static List<FaultKind> drawKinds(SeededRandom random, DamagePolicy policy) {
     List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.POWER_CUT, FaultKind.KILL));
-    for (FaultKind kind : FaultKind.values()) {
+    double enabledShare = random.nextDouble(0.15, 0.7);
+for (FaultKind kind : FaultKind.values()) {
       boolean permitted = kind != FaultKind.FORCE_RECOVER || policy == DamagePolicy.UNBOUNDED;
-      if (random.nextBoolean() && permitted) {
+      if (random.drawChance(enabledShare) && permitted) {
         kinds.addAll(Collections.nCopies(kind.getWeight() * random.nextInt(1, 4), kind));
       }
     }
@@ -82,8 +96,7 @@ public record FaultMix(
   private static Set<ReplicaEvent.Kind> drawTriggers(SeededRandom random) {
     Set<ReplicaEvent.Kind> triggers = EnumSet.noneOf(ReplicaEvent.Kind.class);
     for (ReplicaEvent.Kind kind : ReplicaEvent.Kind.values()) {
-      if (random.drawChance(0.2)) {
-        triggers.add(kind);
+      if (random.drawChance(COMMIT_WINDOWS.contains(kind) ? 0.4 : 0.1)) { triggers.add(kind);
       }
     }
     return triggers;

@@ -1,5 +1,11 @@
 package io.rejoindb.simulation.fault;
 
+import io.rejoindb.simulation.network.MessageFilter;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.message.Message;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.SeededRandom;
@@ -11,6 +17,8 @@ import java.util.List;
 /** Partitions and bad links. Partitions overlap, and each ends on its own. */
 final class NetworkFaults {
   private record Cut(List<Address> sources, List<Address> destinations) {}
+
+  private static final List<Class<?>> MESSAGE_TYPES = List.of(Message.class.getPermittedSubclasses());
 
   private final FaultContext context;
   private final SimulatedNetwork network;
@@ -51,6 +59,36 @@ final class NetworkFaults {
     cut(new Cut(List.of(second.getAddress()), List.of(first.getAddress())), duration);
   }
 
+  void separateProcesses(List<ReplicaProcess> side, long duration) {
+    separate(side.stream().map(ReplicaProcess::getAddress).toList(), duration);
+  }
+
+  /** Lets heartbeats through, so that memberships stay uncommitted or reach a bare quorum. */
+  void dropEntriesTo(List<Member> members, long duration) {
+    dropMessages(
+        members,
+        "entries",
+        message ->
+            message instanceof Message.WitnessUpdate
+                || (message instanceof Message.Append append && !append.entries().isEmpty()),
+        duration);
+  }
+
+  void dropMessageType(List<Member> members) {
+    Class<?> type = random.drawElement(MESSAGE_TYPES);
+    dropMessages(members, type.getSimpleName(), type::isInstance, context.drawDuration());
+  }
+
+  private void dropMessages(
+      List<Member> members, String description, Predicate<Message> matches, long duration) {
+    List<MemberName> names = members.stream().map(Member::name).toList();
+    MessageFilter filter =
+        (_, recipient, message) -> matches.test(message) && names.contains(recipient.name());
+    network.addDropFilter(filter);
+    recordChange(() -> "drop " + description + " to " + names + " for " + duration / 1_000_000 + " ms");
+    context.scheduleUndo(duration, () -> network.removeDropFilter(filter));
+  }
+
   void degradeLinks() {
     network.setQuality(FaultMix.drawLinkQuality(random, 0.4));
     context.scheduleUndo(
@@ -59,8 +97,9 @@ final class NetworkFaults {
 
   void healLinks() {
     cuts.clear();
+network.clearDropFilters();
     network.healLinks();
-    record("all links heal");
+    recordChange(() -> "all links heal");
   }
 
   private void separate(List<Address> side, long duration) {
@@ -72,38 +111,27 @@ final class NetworkFaults {
   private void cut(Cut cut, long duration) {
     cuts.add(cut);
     network.cutLinks(cut.sources, cut.destinations);
-    record("cut", cut);
+    recordChange(() -> "cut " + describeCut(cut));
     context.scheduleUndo(
         duration,
         () -> {
           if (cuts.remove(cut)) {
-            record("heal", cut);
+            recordChange(() -> "heal " + describeCut(cut));
             network.healLinks();
             cuts.forEach(other -> network.cutLinks(other.sources, other.destinations));
           }
         });
   }
 
-  private void record(String text) {
-    context.getGroup().environment().trace().recordDecision("network", () -> text);
+  private void recordChange(Supplier<String> text) {
+    context.getGroup().environment().trace().recordDecision("network", text);
   }
 
-  private void record(String action, Cut cut) {
-    context
-        .getGroup()
-        .environment()
-        .trace()
-        .recordDecision(
-            "network",
-            () ->
-                action
-                    + " "
-                    + listProcesses(cut.sources)
-                    + " -> "
-                    + listProcesses(cut.destinations));
+  private String describeCut(Cut cut) {
+    return listProcesses(cut.sources) + " -> " + listProcesses(cut.destinations);
   }
 
-  private List<ReplicaProcess> listProcesses(List<Address> addresses) {
+private List<ReplicaProcess> listProcesses(List<Address> addresses) {
     return context.getGroup().cluster().listProcesses().stream()
         .filter(process -> addresses.contains(process.getAddress()))
         .toList();

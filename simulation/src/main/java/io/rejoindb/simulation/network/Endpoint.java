@@ -32,7 +32,8 @@ public final class Endpoint {
   /** This side's view. The other side may have gone without notice. */
   private final List<Endpoint> connections = new ArrayList<>();
 
-  private Map<MemberName, Address> seatAddresses = Map.of();
+  private final long[] lastArrivalTimes = new long[Links.ADDRESSES.size()];
+private Map<MemberName, Address> seatAddresses = Map.of();
   private long dialInterval;
   private long dialRound;
   private boolean closed;
@@ -90,6 +91,14 @@ public final class Endpoint {
 
   List<Endpoint> listConnections() {
     return List.copyOf(connections);
+  }
+
+  /** Lengthens {@code delay} so that the message does not overtake an earlier one, as with TCP. */
+  long keepOrder(Endpoint source, long delay) {
+    int index = source.address.port() - 1;
+    long time = environment.loop().getTime();
+    lastArrivalTimes[index] = Math.max(lastArrivalTimes[index], time + delay);
+    return lastArrivalTimes[index] - time;
   }
 
   void receive(Endpoint source, Envelope envelope) {

@@ -17,6 +17,10 @@ public record LinkQuality(
     long maxStragglerDelay) {
   public static final LinkQuality RELIABLE = new LinkQuality(MILLISECOND, 0, 0, 0, 0);
 
+  boolean reorders() {
+    return stragglerProbability > 0;
+  }
+
   long drawDelay(SeededRandom random) {
     long delay = random.nextLong(maxDelay / 4, maxDelay);
     return random.drawChance(stragglerProbability)

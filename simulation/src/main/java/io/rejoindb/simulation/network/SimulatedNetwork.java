@@ -24,13 +24,14 @@ public final class SimulatedNetwork {
   private final SeededRandom random;
   private final Links links = new Links();
   private final List<Endpoint> endpoints = new ArrayList<>();
+private final List<MessageFilter> dropFilters = new ArrayList<>();
   private final Map<MemberName, Address> publishedAddresses = new LinkedHashMap<>();
 
   /** Machines without power, which neither accept nor refuse connections. */
   private final Set<Address> silentAddresses = new HashSet<>();
 
   private LinkQuality quality = LinkQuality.RELIABLE;
-  private MessageFilter dropFilter = MessageFilter.NONE;
+  
 
   public SimulatedNetwork(Environment environment) {
     this.environment = environment;
@@ -60,8 +61,16 @@ public final class SimulatedNetwork {
     this.quality = quality;
   }
 
-  public void setDropFilter(MessageFilter dropFilter) {
-    this.dropFilter = dropFilter;
+  public void addDropFilter(MessageFilter filter) {
+    dropFilters.add(filter);
+  }
+
+  public void removeDropFilter(MessageFilter filter) {
+    dropFilters.remove(filter);
+  }
+
+  public void clearDropFilters() {
+    dropFilters.clear();
   }
 
   /** Drops what {@code sources} send to {@code destinations}. Their connections time out. */
@@ -134,14 +143,26 @@ public final class SimulatedNetwork {
         destination.isClosed()
             || !links.canSend(source.getAddress(), destination.getAddress())
             || random.drawChance(quality.lossProbability())
-            || dropFilter.matches(source.getPeer(), destination.getPeer(), envelope.message());
+            || isFiltered(source, destination, envelope);
     if (!dropped) {
       Runnable arrival = () -> destination.receive(source, envelope);
-      environment.loop().schedule(quality.drawDelay(random), arrival);
+      long delay = quality.drawDelay(random);
+      environment
+          .loop()
+          .schedule(quality.reorders() ? delay : destination.keepOrder(source, delay), arrival);
       if (random.drawChance(quality.duplicationProbability())) {
         environment.loop().schedule(quality.drawDelay(random), arrival);
       }
     }
+  }
+
+  private boolean isFiltered(Endpoint source, Endpoint destination, Envelope envelope) {
+    for (MessageFilter filter : dropFilters) {
+      if (filter.matches(source.getPeer(), destination.getPeer(), envelope.message())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void disconnectIfCut(Endpoint first, Endpoint second) {

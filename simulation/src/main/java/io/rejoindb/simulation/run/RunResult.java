@@ -1,5 +1,8 @@
 package io.rejoindb.simulation.run;
 
+import io.rejoindb.simulation.invariant.BeyondFaultBound;
+import io.rejoindb.simulation.kernel.Environment;
+import java.util.function.Supplier;
 import io.rejoindb.simulation.kernel.Counters;
 import io.rejoindb.simulation.kernel.Violation;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,29 @@ public record RunResult(
     long simulatedNanos,
     long eventCount,
     long fingerprint) {
+  /** Runs {@code body}, and turns what it throws into a verdict. */
+  public static RunResult capture(long seed, Environment environment, Supplier<Verdict> body) {
+    Verdict verdict;
+    Throwable failure = null;
+    try {
+      verdict = body.get();
+    } catch (BeyondFaultBound beyond) {
+      environment.trace().recordDecision("bound", beyond::toString);
+      verdict = Verdict.BEYOND_FAULT_BOUND;
+    } catch (Violation | RuntimeException | StackOverflowError thrown) {
+      verdict = Verdict.FAILED;
+      failure = thrown;
+    }
+    return new RunResult(
+        seed,
+        verdict,
+        failure,
+        environment.counters(),
+        environment.loop().getTime(),
+        environment.loop().getEventCount(),
+        environment.random().nextLong());
+  }
+
   /** Returns the name of the broken invariant or of the exception; empty if the run passed. */
   public String getFailureName() {
     return switch (failure) {

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.run;
 
+import io.rejoindb.simulation.fault.FaultMix;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.simulation.control.Convergence;
@@ -20,6 +21,12 @@ public final class SeededRun {
   private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final long OPERATOR_DELAY = 2 * SECOND;
 
+  /** A run that says less than its plan intended. */
+  public enum Anomaly {
+    /** Damage came to light late, such as a flipped bit in an old segment, and exceeded the bound. */
+    BOUND_EXCEEDED_UNPLANNED
+  }
+
   private final Environment environment;
   private final RunPlan plan;
   private final Group group;
@@ -34,28 +41,17 @@ public final class SeededRun {
 
   public static RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
-    Verdict verdict;
-    Throwable failure = null;
-    try {
-      verdict = new SeededRun(environment, scope).execute();
-    } catch (BeyondFaultBound beyond) {
-      environment.trace().recordDecision("bound", beyond::getMessage);
-      verdict = Verdict.BEYOND_FAULT_BOUND;
-    } catch (Violation | RuntimeException | StackOverflowError thrown) {
-      verdict = Verdict.FAILED;
-      failure = thrown;
+    SeededRun run = new SeededRun(environment, scope);
+    RunResult result = RunResult.capture(seed, environment, run::execute);
+    FaultMix.DamagePolicy policy = run.plan.faults().damagePolicy();
+    environment.counters().increment(policy);
+    if (policy == FaultMix.DamagePolicy.WITHIN_BOUND && result.verdict().isBeyondBound()) {
+      environment.counters().increment(Anomaly.BOUND_EXCEEDED_UNPLANNED);
     }
-    return new RunResult(
-        seed,
-        verdict,
-        failure,
-        environment.counters(),
-        environment.loop().getTime(),
-        environment.loop().getEventCount(),
-        environment.random().nextLong());
+    return result;
   }
 
-  private Verdict execute() {
+private Verdict execute() {
     environment.trace().recordDecision("plan", plan::toString);
     group
         .cluster()
@@ -86,20 +82,11 @@ public final class SeededRun {
         throw convergence.createViolation();
       }
       if (group.checkers().faultBound().isExceeded()) {
-        if (!isAnyLogLeft()) {
-          return Verdict.ALL_LOGS_LOST;
-        }
-        group.operator().forceRecover();
+        if (!group.operator().forceRecover()) { return Verdict.ALL_LOGS_LOST; }
         verdict = Verdict.CONVERGED_AFTER_FORCE;
       }
     }
     return verdict;
   }
 
-  private boolean isAnyLogLeft() {
-    return group.cluster().listProcesses().stream()
-        .filter(process -> !process.getMember().isWitness())
-        .map(ReplicaProcess::getCore)
-        .anyMatch(core -> core == null || core.getStatus().membership() != null);
-  }
 }

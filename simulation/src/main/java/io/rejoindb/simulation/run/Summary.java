@@ -58,7 +58,7 @@ public final class Summary {
     return failures;
   }
 
-  String formatText(Duration elapsed) {
+  public String formatText(Duration elapsed) {
     StringBuilder text =
         new StringBuilder("%-44s %14s %12s%n".formatted("", "occurrences", "seeds"));
     sortTallies()
@@ -80,7 +80,7 @@ public final class Summary {
             simulatedMillis.sum() / 1_000);
   }
 
-  String formatJson(Duration elapsed) {
+  public String formatJson(Duration elapsed) {
     String failureList =
         failures.entrySet().stream()
             .map(entry -> "\"%d\":\"%s\"".formatted(entry.getKey(), sanitize(entry.getValue())))

@@ -10,5 +10,6 @@ public enum Verdict {
   ALL_LOGS_LOST,
   /** No invariant broke up to a recovery beyond the fault bound, after which none is promised. */
   BEYOND_FAULT_BOUND,
-  FAILED
-}
+  FAILED;
+
+ boolean isBeyondBound() { return this != CONVERGED && this != FAILED; } }

@@ -1,2 +1,2 @@
-/** Runs seeds and reports on them: the {@code simulate} command. */
+/** Runs seeds and sums up their results. */
 package io.rejoindb.simulation.run;

@@ -1,5 +1,10 @@
-package io.rejoindb.simulation.run;
+package io.rejoindb.simulation.cli;
 
+import io.rejoindb.simulation.scenario.Scenario;
+import io.rejoindb.simulation.run.Summary;
+import io.rejoindb.simulation.run.SeededRun;
+import io.rejoindb.simulation.run.SeedRange;
+import io.rejoindb.simulation.run.RunResult;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import java.io.PrintWriter;
@@ -65,15 +70,32 @@ public final class SimulateCommand implements Callable<Integer> {
       @Parameters(paramLabel = "SEED") long seed,
       @Option(names = "--messages", description = "Also trace every message and request.")
           boolean messages) {
-    RunResult result = SeededRun.run(seed, createTraceOutput(messages), Checkers.Scope.ALL);
+    return printResult(SeededRun.run(seed, createTraceOutput(messages), Checkers.Scope.ALL));
+  }
+
+  @Command(
+      name = "scenario",
+      mixinStandardHelpOptions = true,
+      description = "Runs one scripted scenario and prints its trace.")
+  int runScenario(
+      @Parameters(paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
+          Scenario scenario,
+      @Option(names = "--seed", defaultValue = "0", description = "Varies the delays (default 0).")
+          long seed,
+      @Option(names = "--messages", description = "Also trace every message and request.")
+          boolean messages) {
+    return printResult(scenario.run(seed, createTraceOutput(messages), Checkers.Scope.ALL));
+  }
+
+  private int printResult(RunResult result) {
     if (result.failure() != null) {
       result.failure().printStackTrace(getOutput());
     }
-    getOutput().println("seed " + seed + ": " + result.verdict());
+    getOutput().println("seed " + result.seed() + ": " + result.verdict());
     return result.failure() == null ? 0 : 1;
   }
 
-  private Trace.Output createTraceOutput(boolean messages) {
+private Trace.Output createTraceOutput(boolean messages) {
     return new Trace.Output(
         messages ? Trace.Level.MESSAGES : Trace.Level.DECISIONS, getOutput()::println);
   }

@@ -1,0 +1,68 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.List;
+
+/** Traces in which a quorum that counts the wrong process gives a wrong answer. */
+final class QuorumScenarios {
+  private QuorumScenarios() {}
+
+  /** A write is on A, B and C only. B comes back rolled back, and meets only D and E. */
+  static void electWithRolledBackVoter(Script script) {
+    var backup = script.copyVolumes("B");
+    script.partition("DE");
+    script.requireWrite();
+    script.cutPower("ABC");
+    script.heal();
+    script.startOn(backup);
+    script.requireRefusal();
+  }
+
+  /** In a group of three, a clone of B acknowledges the write of a leader that is cut off. */
+  static void acknowledgeThroughClone(Script script) {
+    script.partition("BC");
+    script.submitWrites();
+    script.startOn(script.copyVolumes("B"));
+    script.requireEvent(ReplicaEvent.Kind.BECAME_LEADER);
+    script.requireWrite();
+  }
+
+  /** In a group of three, the followers' disks hang during a write. Then the leader's is lost. */
+  static void losePowerBeforeFsync(Script script) {
+    script.setDisksHung("BC", true);
+    script.submitWrites();
+    script.settle();
+    script.cutPower("ABC");
+    script.startEmpty("A");
+    script.restart("BC");
+    script.requireWrite();
+  }
+
+  /** The leader is suspended, and gets a read after its successor has acknowledged a write. */
+  static void readFromDeposedLeader(Script script) {
+    List<ReplicaProcess> leader = script.listProcesses("A");
+    script.dropMessagesAcross(leader);
+    Runnable resume = script.suspend(leader);
+    script.requireWrite();
+    resume.run();
+    requireRejection(script, script.submitRead(leader.getFirst()));
+  }
+
+  /** Clones of A and B recover with the witness and without C. A, B and C then get a read. */
+  static void readFromThreeWithoutWitness(Script script) {
+    List<ReplicaProcess> originals = script.listProcesses("ABC");
+    script.dropMessagesAcross(originals);
+    Runnable resume = script.suspend(originals);
+    script.startOn(script.copyVolumes("AB"));
+    script.requireWrite();
+    resume.run();
+    requireRejection(script, script.submitRead(originals.getFirst()));
+  }
+
+  private static void requireRejection(Script script, ClientRequest read) {
+    script.require(
+        "the read is rejected", () -> read.getOutcome() == ClientRequest.Outcome.READ_REJECTED);
+  }
+}

@@ -1,0 +1,167 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Traces in which a recovery that hears or changes too little loses an acknowledged write. */
+final class RecoveryScenarios {
+  private RecoveryScenarios() {}
+
+  /** A write is on A, B and C only. A and B come back rolled back, and C is slow to start. */
+  static void rollBackTwoHolders(Script script) {
+    var backups = script.copyVolumes("AB");
+    script.partition("DE");
+    script.requireWrite();
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.startOn(backups);
+    script.restart("DEW");
+    script.requireRefusal();
+  }
+
+  /** The promotion of D and E and a write commit on A, D and E. A rolls back. */
+  static void promoteLearnersUnseen(Script script) {
+    script.dropEntriesTo("DE");
+    script.cutPower("DE");
+    script.restart("DE");
+    script.requireRole("DE", Role.LEARNER);
+    var backup = script.copyVolumes("A");
+    script.setDisksHung("DE", true);
+    script.dropEntriesTo("BC");
+    script.settle();
+    // A finds both acknowledgements when it resumes, and so promotes both in one entry.
+    Runnable resumeLeader = script.suspend(script.listProcesses("A"));
+    script.setDisksHung("DE", false);
+    script.settle();
+    resumeLeader.run();
+    script.requireRole("DE", Role.VOTER);
+    script.requireWrite();
+    script.cutPower("ABCDE");
+    script.heal();
+    script.startOn(backup);
+    script.restart("BC");
+    script.requireRefusal();
+  }
+
+  /** A removes D and E in its own log only. C, D and E commit a write, and C rolls back. */
+  static void removeVotersLocally(Script script) {
+    script.transferLeadership("B");
+    script.partition("DE");
+    // A new leader has heard from neither, so both time out at once.
+    script.transferLeadership("A");
+    var backup = script.copyVolumes("C");
+    script.dropEntriesTo("BC");
+    script.requireEvent(ReplicaEvent.Kind.DEMOTED);
+    script.settle();
+    script.cutPower("AB");
+    script.heal();
+    script.requireWrite();
+    script.cutPower("CDE");
+    script.startOn(backup);
+    script.restart("AB");
+    script.requireRefusal();
+  }
+
+  /** D and E are absent. A's first M stays local, and its second reaches only D and E. */
+  static void repeatRecoveryWithAbsentMembers(Script script) {
+    script.cutPower("DE");
+    script.requireRole("DE", Role.ABSENT);
+    var backup = script.copyVolumes("A");
+    script.cutPower("ABC");
+    script.dropEntriesTo("BCDE");
+    script.restart("BCDE");
+    script.settle();
+    script.restart("A");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.settle();
+    script.cutPower("ABCDE");
+    script.dropEntriesTo("BC");
+    script.restart("ABCDE");
+    script.tryWrite();
+    script.cutPower("ABCDE");
+    script.heal();
+    script.startOn(backup);
+    script.restart("BC");
+    script.requireWrite();
+  }
+
+  /** Clones of A and B recover with C, D and E. M misses C, which then meets the zombies. */
+  static void reuniteZombiesWithPreparedMember(Script script) {
+    List<ReplicaProcess> zombies = script.listProcesses("AB");
+    script.partition(zombies);
+    script.cutPower("DE");
+    script.dropEntriesTo("C");
+    script.startOn(script.copyVolumes("AB"));
+    script.restart("DE");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.requireWrite();
+    script.cutPower("ABDE");
+    List<ReplicaProcess> side = new ArrayList<>(zombies);
+    side.addAll(script.listProcesses("C"));
+    script.heal();
+    script.partition(side);
+    script.requireRefusal();
+  }
+
+  /** A's zombie answers for A while the true A is slow to start, and B and C roll back. */
+  static void answerWithSupersededProcess(Script script) {
+    script.transferLeadership("C");
+    Runnable resumeZombie = script.suspend(script.listProcesses("A"));
+    script.dropMessages((_, _, message) -> message instanceof Message.Supersession);
+    script.startOn(script.copyVolumes("A"));
+    script.requireEvent(ReplicaEvent.Kind.PROMOTED);
+    script.requireCompaction();
+    var backups = script.copyVolumes("BC");
+    script.cutPower("DE");
+    script.requireWrite();
+    script.cutPower("ABC");
+    script.startOn(backups);
+    script.restart("DE");
+    resumeZombie.run();
+    script.requireRefusal();
+  }
+
+  /**
+   * A and B roll back to a membership in which D and E are absent. C, the only other member that
+   * knows of their return, crashed while it was fetching a snapshot.
+   */
+  static void crashDuringSnapshotFetch(Script script) {
+    script.cutPower("DE");
+    script.requireRole("DE", Role.ABSENT);
+    var backups = script.copyVolumes("AB");
+    script.restart("DE");
+    script.requireRole("DE", Role.VOTER);
+    script.partition("C");
+    script.requireCompaction();
+    script.requireCompaction();
+    script.heal();
+    script.requireEvent(ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED);
+    script.requireModification("C");
+    script.cutPower("CABDE");
+    script.startOn(backups);
+    script.restart("C");
+    script.requireRefusal();
+  }
+
+  /** Beyond the bound: all five volumes are restored, and only other groups know better. */
+  static void restoreAllVolumes(Script script) {
+    var backups = script.copyVolumes("ABCDE");
+    script.requireWrite();
+    var leader = script.getGroup().cluster().listServingCores().getFirst().getStatus();
+    script
+        .getGroup()
+        .cluster()
+        .getWatermarks()
+        .recordPosition(
+            Objects.requireNonNull(leader.report().history()), leader.commitPosition());
+    script.cutPower("ABCDE");
+    script.startOn(backups);
+    script.requireRefusal();
+    script.check("force-recover finds a log", script.getGroup().operator().forceRecover());
+  }
+}

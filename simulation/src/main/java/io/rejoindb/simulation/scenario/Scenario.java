@@ -1,0 +1,80 @@
+package io.rejoindb.simulation.scenario;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.HostSettings;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.RunResult;
+import io.rejoindb.simulation.run.Verdict;
+import java.util.function.Consumer;
+
+/**
+ * A scripted trace. Each starts from a healthy group led by A, runs under the same checkers as a
+ * seed, and must end with all voters back once the missing members start.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The steps are method references without state.
+public enum Scenario {
+  ROLL_BACK_TWO_HOLDERS(5, 0, RecoveryScenarios::rollBackTwoHolders),
+  ROLL_BACK_TWO_HOLDERS_WITH_WITNESS(5, 1, RecoveryScenarios::rollBackTwoHolders),
+  PROMOTE_LEARNERS_UNSEEN(5, 0, RecoveryScenarios::promoteLearnersUnseen),
+  REMOVE_VOTERS_LOCALLY(5, 0, RecoveryScenarios::removeVotersLocally),
+  REPEAT_RECOVERY_WITH_ABSENT_MEMBERS(5, 0, RecoveryScenarios::repeatRecoveryWithAbsentMembers),
+  REUNITE_ZOMBIES_WITH_PREPARED_MEMBER(5, 0, RecoveryScenarios::reuniteZombiesWithPreparedMember),
+  ANSWER_WITH_SUPERSEDED_PROCESS(5, 0, RecoveryScenarios::answerWithSupersededProcess),
+  CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
+  RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
+  ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
+  ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),
+  LOSE_POWER_BEFORE_FSYNC(3, 0, QuorumScenarios::losePowerBeforeFsync),
+  READ_FROM_DEPOSED_LEADER(5, 0, QuorumScenarios::readFromDeposedLeader),
+  READ_FROM_THREE_WITHOUT_WITNESS(5, 1, QuorumScenarios::readFromThreeWithoutWitness),
+  LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
+  LOSE_MEMBER_BESIDE_PLACEHOLDER(5, 1, WitnessScenarios::loseMemberBesidePlaceholder),
+  LOSE_WITNESS_IN_POWER_CUT(5, 1, WitnessScenarios::loseWitnessInPowerCut),
+  RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
+
+  /** The production timeouts, except that a silent member becomes absent after two seconds. */
+  private static final Timing TIMING =
+      new Timing(
+          Timing.DEFAULT.heartbeatInterval(),
+          Timing.DEFAULT.electionTimeout(),
+          Timing.DEFAULT.hedgeDelay(),
+          Timing.DEFAULT.storageTimeout(),
+          Timing.DEFAULT.witnessDelay(),
+          2 * SECOND,
+          Timing.DEFAULT.warmUpTime());
+
+  static final HostSettings SETTINGS =
+      new HostSettings(
+          TIMING, HostSettings.createStorageOptions(4_096), 5 * MILLISECOND, MILLISECOND, 0, true, 0);
+
+  private final Group.Shape shape;
+  private final Consumer<Script> steps;
+
+  Scenario(int dataMemberCount, int witnessCount, Consumer<Script> steps) {
+    this.shape = new Group.Shape(dataMemberCount, witnessCount);
+    this.steps = steps;
+  }
+
+  /** Runs the scenario. {@code seed} varies only delays, latencies and ids. */
+  public RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
+    Environment environment = Environment.create(seed, output);
+    Script script = new Script(Group.create(environment, shape, SETTINGS, scope));
+    return RunResult.capture(
+        seed,
+        environment,
+        () -> {
+          script.createGroup();
+          environment.trace().recordDecision("script", () -> this + " begins");
+          steps.accept(script);
+          environment.trace().recordDecision("script", () -> "everything heals");
+          script.requireConvergence();
+          return Verdict.CONVERGED;
+        });
+  }
+}

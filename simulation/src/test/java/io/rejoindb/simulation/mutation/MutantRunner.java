@@ -1,0 +1,28 @@
+package io.rejoindb.simulation.mutation;
+
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.SeededRun;
+import io.rejoindb.simulation.scenario.Scenario;
+import java.util.function.BiFunction;
+
+/** Runs a scenario or a seed inside a {@link MutantLoader}, and returns the name of the failure. */
+public final class MutantRunner implements BiFunction<String, Long, String> {
+  /** In place of a scenario's name: the seed's random faults, with the outcome checkers only. */
+  static final String RANDOM_FAULTS = "random faults";
+
+  /** In place of a scenario's name: the seed's random faults, with every checker. */
+  static final String RANDOM_FAULTS_ALL_CHECKERS = "random faults, all checkers";
+
+  @Override
+  public String apply(String scenarioName, Long seed) {
+    Trace.Output output = Trace.Output.NONE;
+    var result =
+        switch (scenarioName) {
+          case RANDOM_FAULTS -> SeededRun.run(seed, output, Checkers.Scope.OUTCOMES);
+          case RANDOM_FAULTS_ALL_CHECKERS -> SeededRun.run(seed, output, Checkers.Scope.ALL);
+          default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
+        };
+    return result.getFailureName();
+  }
+}

@@ -1,0 +1,122 @@
+package io.rejoindb.simulation.mutation;
+
+import io.rejoindb.simulation.scenario.Scenario;
+import java.util.List;
+
+/** A weakened rule of the protocol, as patches to the source, with the scenario that exposes it. */
+@SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+enum Mutation {
+  RESTART_KEEPS_GENERATION(
+      Scenario.ELECT_WITH_ROLLED_BACK_VOTER,
+      new Patch(
+          "storage.Volume",
+          "volume.getState().withNewGeneration(GenerationId.draw(random))",
+          "volume.getState().generations().isEmpty()"
+              + " ? volume.getState().withNewGeneration(GenerationId.draw(random))"
+              + " : volume.getState()")),
+  RECOVERY_HEARS_MAJORITY(
+      Scenario.ROLL_BACK_TWO_HOLDERS,
+      new Patch(
+          "consensus.recovery.RecoveryConditions",
+          "if (!missing.isEmpty() &&",
+          "if (missing.size() >= Quorum.getDataMajority(membership) &&")),
+  RECOVERY_HEARS_ALL_BUT_ONE(
+      Scenario.ROLL_BACK_TWO_HOLDERS,
+      new Patch(
+          "consensus.recovery.RecoveryConditions",
+          "if (!missing.isEmpty() &&",
+          "if (missing.size() > 1 &&")),
+  RECOVERY_SKIPS_LEARNERS(
+      Scenario.PROMOTE_LEARNERS_UNSEEN,
+      new Patch(
+          "consensus.recovery.Evidence",
+          "!seat.isAbsent() && !isHeard(seat)",
+          "seat.isVoter() && !isHeard(seat)")),
+  VOTER_BECOMES_ABSENT_AT_ONCE(
+      Scenario.REMOVE_VOTERS_LOCALLY,
+      new Patch(
+          "consensus.membership.MembershipPlanner",
+          "seat.withRole(Role.LEARNER)",
+          "seat.withRole(Role.ABSENT)"),
+      new Patch("consensus.membership.MembershipChange", "ordinal()) <= 1", "ordinal()) <= 2")),
+  RECOVERY_PROMOTES_LEARNER(
+      Scenario.REPEAT_RECOVERY_WITH_ABSENT_MEMBERS,
+      new Patch(
+          "consensus.recovery.RecoveryMembership",
+          "seat.isVoter() && evidence.hasMatchingVolume(seat) ?",
+          "!seat.isAbsent() && evidence.hasMatchingVolume(seat) ?")),
+  PREPARE_KEEPS_GENERATION(
+      Scenario.REUNITE_ZOMBIES_WITH_PREPARED_MEMBER,
+      new Patch(
+          "consensus.state.ReplicaContext",
+          "GenerationId generation = GenerationId.draw(ports.random());",
+          "GenerationId generation = getGeneration();"),
+      new Patch("consensus.state.ReplicaContext", ".withNewGeneration(generation)", "")),
+  SUPERSEDED_PROCESS_REPORTS(
+      Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
+      new Patch(
+          "consensus.recovery.Evidence", "&& latest.supersedes(", "&& false && latest.supersedes(")),
+  LOG_CLEARED_BEFORE_INSTALL(
+      Scenario.CRASH_DURING_SNAPSHOT_FETCH,
+      new Patch(
+          "storage.Volume",
+          "beginImport(ImageSource source) throws IOException {",
+          """
+          beginImport(ImageSource source) throws IOException {
+            String empty = root.getStagingDirectory();
+            disk.deleteRecursively(empty);
+            disk.createDirectory(empty);
+            new ReplicaDataFormat().create(empty);
+            disk.syncDirectory(empty);
+            disk.syncDirectory(Disk.ROOT);
+            root.switchToStagedData();
+          """)),
+  ACKNOWLEDGEMENT_COUNTS_BY_NAME(
+      Scenario.ACKNOWLEDGE_THROUGH_CLONE,
+      new Patch(
+          "consensus.replication.ProgressTable",
+          "return holder == null ? 0 : holder.getMatchIndex().value();",
+          """
+          return progresses.stream()
+              .filter(progress -> progress.getPeer().name().equals(seat.name()))
+              .mapToLong(progress -> progress.getMatchIndex().value())
+              .max()
+              .orElse(0);
+          """)),
+  ACKNOWLEDGEMENT_PRECEDES_FSYNC(
+      Scenario.LOSE_POWER_BEFORE_FSYNC,
+      new Patch(
+          "consensus.replication.Follower",
+          "verifiedIndex.min(log.getDurableIndex())",
+          "verifiedIndex")),
+  READ_WITHOUT_CONFIRMATION(
+      Scenario.READ_FROM_DEPOSED_LEADER,
+      new Patch("consensus.reads.ReadRounds", ".round() <= confirmedRound", ".round() > 0")),
+  READ_CONFIRMED_WITHOUT_WITNESS(
+      Scenario.READ_FROM_THREE_WITHOUT_WITNESS,
+      new Patch(
+          "consensus.reads.ReadRounds", "Quorum.findAgreedValue(", "Quorum.findDataMajorityValue(")),
+  /** Two conditions each imply a quorum of reports, so both have to go. */
+  WITNESS_RECOVERY_HEARS_TOO_FEW(
+      Scenario.RECOVER_ON_BOTH_SIDES,
+      new Patch(
+          "consensus.recovery.RecoveryConditions", "&& heardCount >= Quorum.getSize(membership)", ""),
+      new Patch("consensus.recovery.RecoveryMembership", "voterShortfall <= 0 &&", "")),
+  WITNESS_POSITION_IGNORED(
+      Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
+      new Patch("consensus.recovery.RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
+      new Patch(
+          "consensus.recovery.RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
+      new Patch(
+          "consensus.recovery.Participant",
+          "&& !log.getLastPosition().isAfter(prepare.lastPosition())",
+          ""));
+
+  final Scenario scenario;
+  final List<Patch> patches;
+
+  Mutation(Scenario scenario, Patch... patches) {
+    this.scenario = scenario;
+    this.patches = List.of(patches);
+  }
+}

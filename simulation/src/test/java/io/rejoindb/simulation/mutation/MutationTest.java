@@ -1,0 +1,107 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Shows that the checkers can fail, and that each rule is needed. {@code ScenarioTest} shows that
+ * the same scenarios pass on the real code.
+ */
+class MutationTest {
+  private static final int MAX_SEED_COUNT = 2_000;
+
+  private static final Set<String> WRONG_ANSWERS =
+      Set.of(
+          "AcknowledgedWritesSurvive",
+          "ReadsAreNeverStale",
+          "CommittedEntriesAgree",
+          "OneCommittingLeaderPerTerm");
+
+  @TempDir Path classDirectory;
+
+  @ParameterizedTest
+  @EnumSource
+  void mutantGivesWrongAnswerInItsScenario(Mutation mutation) throws Exception {
+    var runner = MutantLoader.loadRunner(mutation.patches, classDirectory);
+
+    assertThat(runner.apply(mutation.scenario.name(), 0L)).isIn(WRONG_ANSWERS);
+  }
+
+  /** Guards the fault mix: it must stay hostile enough to find these without a script. */
+  @ParameterizedTest
+  @CsvSource({
+    "RECOVERY_HEARS_ALL_BUT_ONE, AcknowledgedWritesSurvive",
+    "WITNESS_POSITION_IGNORED, AcknowledgedWritesSurvive",
+    "ACKNOWLEDGEMENT_PRECEDES_FSYNC, PromisesAreDurable",
+    "RESTART_KEEPS_GENERATION, OnlyProvenReplicasCount",
+    "VOTER_BECOMES_ABSENT_AT_ONCE, MembershipMovesOneStep",
+  })
+  void randomFaultsExposeMutant(Mutation mutation, String invariant) throws Exception {
+    assertRandomFaultsBreak(mutation.patches, invariant);
+  }
+
+  @Test
+  void wrongNotAppliedOutcomeIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(
+            new Patch(
+                "consensus.replication.ProposalTracker",
+                "proposals.removeFirst().callback().onOutcomeUnknown();",
+                "proposals.removeFirst().callback().onNotApplied();")),
+        "NotAppliedWritesNeverCommit");
+  }
+
+  @Test
+  void writeToForeignVolumeIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(new Patch("storage.identity.VolumeRoot", "if (!found.equals(owner))", "if (false)")),
+        "RefusedVolumesAreUnchanged");
+  }
+
+  @Test
+  void missingLogSyncIsDetected() throws Exception {
+    var runner =
+        MutantLoader.loadRunner(
+            List.of(
+                new Patch(
+                    "storage.log.SegmentWriter",
+                    "file.sync(); offset += batchBytes;",
+                    "offset += batchBytes;")),
+            classDirectory);
+
+    assertThat(
+            LongStream.range(0, MAX_SEED_COUNT)
+                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS, seed))
+                .anyMatch(WRONG_ANSWERS::contains))
+        .isTrue();
+  }
+
+  @Test
+  void patchThatNoLongerAppliesFails() {
+    Patch outdated = new Patch("consensus.Replica", "no such statement;", "");
+
+    assertThatThrownBy(() -> MutantLoader.loadRunner(List.of(outdated), classDirectory))
+        .hasMessageContaining("expected 1 occurrence in consensus.Replica, found 0");
+  }
+
+  private void assertRandomFaultsBreak(List<Patch> patches, String invariant) throws Exception {
+    var runner = MutantLoader.loadRunner(patches, classDirectory);
+
+    assertThat(
+            LongStream.range(0, MAX_SEED_COUNT)
+                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed))
+                .anyMatch(invariant::equals))
+        .as("one of %d seeds breaks %s", MAX_SEED_COUNT, invariant)
+        .isTrue();
+  }
+}

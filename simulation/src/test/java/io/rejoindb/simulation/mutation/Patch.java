@@ -1,0 +1,44 @@
+package io.rejoindb.simulation.mutation;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One replacement in a production source file. {@code original} must occur exactly once, whatever
+ * its line breaks.
+ *
+ * @param className the class's name within {@code io.rejoindb}, whose first part is its module
+ */
+record Patch(String className, String original, String replacement) {
+  private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+
+  String readSource() throws IOException {
+    String module = className.substring(0, className.indexOf('.'));
+    return Files.readString(
+        Path.of(System.getProperty("rejoindb.root"), module, "src/main/java/io/rejoindb")
+            .resolve(className.replace('.', '/') + ".java"));
+  }
+
+  String applyTo(String source) {
+    Pattern pattern =
+        Pattern.compile(
+            TOKEN
+                .matcher(original)
+                .results()
+                .map(MatchResult::group)
+                .map(Pattern::quote)
+                .collect(joining("\\s*")));
+    long matchCount = pattern.matcher(source).results().count();
+    if (matchCount != 1) {
+      throw new IllegalStateException(
+          "expected 1 occurrence in " + className + ", found " + matchCount + ": " + original);
+    }
+    return pattern.matcher(source).replaceFirst(Matcher.quoteReplacement(replacement));
+  }
+}

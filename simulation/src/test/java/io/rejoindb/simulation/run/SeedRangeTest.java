@@ -1,0 +1,44 @@
+package io.rejoindb.simulation.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.status.ReplicaEvent.Kind;
+import io.rejoindb.simulation.fault.FaultKind;
+import io.rejoindb.simulation.host.RarePath;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A fixed set of seeds. {@code .ci/run} runs a larger one through {@code scripts/simulate}. */
+class SeedRangeTest {
+  private static final int SEED_COUNT = 1_000;
+
+  private static Summary summary;
+
+  @BeforeAll
+  static void runSeeds() {
+    summary = new SeedRange(0, SEED_COUNT).runAll(Runtime.getRuntime().availableProcessors());
+  }
+
+  @Test
+  void noSeedBreaksSafetyOrLiveness() {
+    assertThat(summary.getFailures()).as("replay with scripts/simulate replay SEED").isEmpty();
+  }
+
+  @Test
+  void mostSeedsStayWithinTheFaultBound() {
+    assertThat(summary.countSeedsWith(Verdict.CONVERGED)).isGreaterThan(SEED_COUNT * 8 / 10);
+  }
+
+  @Test
+  void seedsReachEveryFaultAndDecision() {
+    List<Enum<?>> expected =
+        Stream.<Enum<?>[]>of(FaultKind.values(), Kind.values(), RarePath.values())
+            .flatMap(Stream::of)
+            .filter(key -> key != RarePath.CORRUPTION_FOUND_WHILE_RUNNING) // Too rare for this set.
+            .toList();
+
+    assertThat(expected).filteredOn(key -> summary.countSeedsWith(key) == 0).isEmpty();
+  }
+}

@@ -1,0 +1,101 @@
+package io.rejoindb.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.invariant.BeyondFaultBound;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The accounting of "damaged" and "repaired", on which the meaning of a passed seed rests. */
+class FaultBoundTest {
+  private final Group group =
+      Group.create(
+          Environment.create(0, Trace.Output.NONE),
+          new Group.Shape(5, 0),
+          Scenario.SETTINGS,
+          Checkers.Scope.ALL);
+  private final Script script = new Script(group);
+
+  @BeforeEach
+  void createGroup() {
+    script.createGroup();
+  }
+
+  @Test
+  void restartsOnOwnVolumesAreNotDamage() {
+    script.cutPower("ABCDE");
+    script.restart("ABCDE");
+
+    assertThat(listDamagedNames()).isEmpty();
+  }
+
+  @Test
+  void rolledBackMemberIsDamagedUntilItVotesAgain() {
+    var backup = script.copyVolumes("E");
+    script.cutPower("E");
+    script.dropEntriesTo("E");
+    script.startOn(backup);
+    script.requireRole("E", Role.LEARNER);
+    script.requireWrite();
+    assertThat(listDamagedNames()).containsExactly("E");
+
+    script.requireConvergence();
+    script.settle();
+    assertThat(listDamagedNames()).isEmpty();
+  }
+
+  @Test
+  void cloneThatWasNeverAdmittedPreventsRepair() {
+    script.startOn(script.copyVolumes("E"));
+    List<ReplicaProcess> clone = script.listProcesses("E");
+    script.partition(clone);
+    script.requireWrite();
+    script.settle();
+    assertThat(listDamagedNames()).containsExactly("E");
+
+    clone.getFirst().crash(ExitCause.KILLED);
+    script.requireWrite();
+    script.settle();
+    assertThat(listDamagedNames()).isEmpty();
+  }
+
+  @Test
+  void zombieThatRecoveryDidNotPreparePreventsRepair() {
+    script.partition("E");
+    script.startOn(script.copyVolumes("E"));
+    script.cutPower("ABCD");
+    script.restart("ABCD");
+    script.requireWrite();
+    script.requireWrite();
+    script.settle();
+
+    assertThat(listDamagedNames()).containsExactly("E");
+  }
+
+  @Test
+  void recoveryWithDamagedMajorityEndsRun() {
+    var backups = script.copyVolumes("ABC");
+    script.cutPower("ABCDE");
+    script.startOn(backups);
+    script.restart("DE");
+
+    assertThatThrownBy(script::requireWrite).isInstanceOf(BeyondFaultBound.class);
+  }
+
+  private List<String> listDamagedNames() {
+    return group.scheduler().listMembers().stream()
+        .filter(group.checkers().faultBound()::isDamaged)
+        .map(Member::toString)
+        .toList();
+  }
+}
