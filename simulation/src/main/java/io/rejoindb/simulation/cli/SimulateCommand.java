@@ -1,12 +1,12 @@
 package io.rejoindb.simulation.cli;
 
-import io.rejoindb.simulation.scenario.Scenario;
-import io.rejoindb.simulation.run.Summary;
-import io.rejoindb.simulation.run.SeededRun;
-import io.rejoindb.simulation.run.SeedRange;
-import io.rejoindb.simulation.run.RunResult;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.RunResult;
+import io.rejoindb.simulation.run.SeedRange;
+import io.rejoindb.simulation.run.SeededRun;
+import io.rejoindb.simulation.run.Summary;
+import io.rejoindb.simulation.scenario.Scenario;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -95,7 +95,7 @@ public final class SimulateCommand implements Callable<Integer> {
     return result.failure() == null ? 0 : 1;
   }
 
-private Trace.Output createTraceOutput(boolean messages) {
+  private Trace.Output createTraceOutput(boolean messages) {
     return new Trace.Output(
         messages ? Trace.Level.MESSAGES : Trace.Level.DECISIONS, getOutput()::println);
   }

@@ -1,8 +1,8 @@
 package io.rejoindb.simulation.control;
 
-import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -14,7 +14,6 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.FaultBound;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -68,7 +67,7 @@ public final class Operator {
     return best.isPresent();
   }
 
-/** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
+  /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
   public void transferLeadership(@Nullable Member target) {
     for (CoreHost core : cluster.listServingCores()) {
       sendRequest(

@@ -85,12 +85,11 @@ final class CompoundFaults {
     List<ReplicaProcess> zombies = new ArrayList<>();
     List<Member> cloned = new ArrayList<>();
     copyVolumes(first)
-        .forEach(
-            (member, copy) -> {
-              zombies.add(scheduler.getProcess(member));
-              cloned.add(member);
-              supervisor.start(member, copy);
-            });
+        .forEach((member, copy) -> {
+          zombies.add(scheduler.getProcess(member));
+          cloned.add(member);
+          supervisor.start(member, copy);
+        });
     for (Member member : scheduler.listMembers()) {
       if (!cloned.contains(member) && random.drawChance(0.4)) {
         processFaults.restartAtOnce(member);
@@ -145,7 +144,8 @@ final class CompoundFaults {
     Map<Member, SimulatedVolume> copies = new LinkedHashMap<>();
     for (Member member : candidates) {
       chosen.add(member);
-      if (copies.size() < getMinoritySize() && context.permitsDamage(chosen.toArray(Member[]::new))) {
+      if (copies.size() < getMinoritySize()
+          && context.permitsDamage(chosen.toArray(Member[]::new))) {
         copies.put(member, cluster.copyVolume(scheduler.getProcess(member).getVolume()));
       } else {
         chosen.removeLast();

@@ -1,9 +1,9 @@
 package io.rejoindb.simulation.fault;
 
-import io.rejoindb.consensus.port.ServingSession;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
+import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
@@ -21,7 +21,7 @@ public final class FaultInjector implements Observer {
   /** Keeps the number of processes within the pool of addresses. */
   private static final int MAX_PROCESS_COUNT = 24;
 
-private static final long MAX_LEADER_WAIT = 1_500 * MILLISECOND;
+  private static final long MAX_LEADER_WAIT = 1_500 * MILLISECOND;
 
   private final Group group;
   private final FaultMix mix;
@@ -34,9 +34,9 @@ private static final long MAX_LEADER_WAIT = 1_500 * MILLISECOND;
   private final VolumeFaults volumeFaults;
   private final OperatorFaults operatorFaults;
   private final CompoundFaults compoundFaults;
-private int remainingTimedCount;
+  private int remainingTimedCount;
   private int remainingAimedCount;
-private long sessionCount;
+  private long sessionCount;
 
   public FaultInjector(Group group, FaultMix mix, InitCommand init) {
     this.group = group;
@@ -49,7 +49,7 @@ private long sessionCount;
     this.networkFaults = new NetworkFaults(context);
     this.volumeFaults = new VolumeFaults(context, supervisor, processFaults, networkFaults);
     this.compoundFaults = new CompoundFaults(context, supervisor, processFaults, networkFaults);
-this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
+    this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
   }
 
   /** Runs the simulation until the mix's faults have struck, and ends those still in effect. */
@@ -91,7 +91,8 @@ this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
     sessionCount++;
   }
 
-  @Override public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
+  @Override
+  public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
     if (remainingAimedCount <= 0
         || !mix.triggers().contains(event.kind())
         || !random.drawChance(mix.triggerProbability())) {
@@ -165,7 +166,8 @@ this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
     };
   }
 
-  /** Applies a fault that always has an effect. */ private void applyUnconditionalFault(FaultKind kind, ReplicaProcess target) {
+  /** Applies a fault that always has an effect. */
+  private void applyUnconditionalFault(FaultKind kind, ReplicaProcess target) {
     Member member = target.getMember();
     switch (kind) {
       case KILL -> target.crash(ExitCause.KILLED);
@@ -190,7 +192,8 @@ this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
       case RESET_CONNECTIONS -> group.cluster().getNetwork().resetConnections(target.getAddress());
       case DEGRADE_LINKS -> networkFaults.degradeLinks();
       case HEAL_LINKS -> networkFaults.healLinks();
-      case DROP_ENTRIES -> networkFaults.dropEntriesTo(context.drawMembers(), context.drawDuration());
+      case DROP_ENTRIES ->
+          networkFaults.dropEntriesTo(context.drawMembers(), context.drawDuration());
       case DROP_MESSAGE_TYPE -> networkFaults.dropMessageType(context.drawMembers());
       case ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member);
       case SPLIT_WITH_CLONES -> compoundFaults.splitWithClones(member);

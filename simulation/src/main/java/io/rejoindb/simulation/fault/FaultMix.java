@@ -27,7 +27,8 @@ public record FaultMix(
     Set<ReplicaEvent.Kind> triggers,
     double triggerProbability,
     int faultCount,
-    long meanInterval, double waitForLeaderProbability,
+    long meanInterval,
+    double waitForLeaderProbability,
     long maxDuration,
     DamagePolicy damagePolicy,
     LinkQuality linkQuality,
@@ -65,7 +66,8 @@ public record FaultMix(
         drawTriggers(random),
         random.nextDouble(),
         random.nextInt(8, 33),
-        random.drawLogUniform(20 * MILLISECOND, 600 * MILLISECOND), random.nextDouble(),
+        random.drawLogUniform(20 * MILLISECOND, 600 * MILLISECOND),
+        random.nextDouble(),
         random.drawLogUniform(100 * MILLISECOND, 3_000 * MILLISECOND),
         policy,
         random.nextBoolean() ? LinkQuality.RELIABLE : drawLinkQuality(random, 0.05),
@@ -84,7 +86,7 @@ public record FaultMix(
   private static List<FaultKind> drawKinds(SeededRandom random, DamagePolicy policy) {
     List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.POWER_CUT, FaultKind.KILL));
     double enabledShare = random.nextDouble(0.15, 0.7);
-for (FaultKind kind : FaultKind.values()) {
+    for (FaultKind kind : FaultKind.values()) {
       boolean permitted = kind != FaultKind.FORCE_RECOVER || policy == DamagePolicy.UNBOUNDED;
       if (random.drawChance(enabledShare) && permitted) {
         kinds.addAll(Collections.nCopies(kind.getWeight() * random.nextInt(1, 4), kind));
@@ -96,7 +98,8 @@ for (FaultKind kind : FaultKind.values()) {
   private static Set<ReplicaEvent.Kind> drawTriggers(SeededRandom random) {
     Set<ReplicaEvent.Kind> triggers = EnumSet.noneOf(ReplicaEvent.Kind.class);
     for (ReplicaEvent.Kind kind : ReplicaEvent.Kind.values()) {
-      if (random.drawChance(COMMIT_WINDOWS.contains(kind) ? 0.4 : 0.1)) { triggers.add(kind);
+      if (random.drawChance(COMMIT_WINDOWS.contains(kind) ? 0.4 : 0.1)) {
+        triggers.add(kind);
       }
     }
     return triggers;

@@ -1,24 +1,25 @@
 package io.rejoindb.simulation.fault;
 
-import io.rejoindb.simulation.network.MessageFilter;
-import io.rejoindb.simulation.host.Member;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.message.Message;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.network.Links;
+import io.rejoindb.simulation.network.MessageFilter;
 import io.rejoindb.simulation.network.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Partitions and bad links. Partitions overlap, and each ends on its own. */
 final class NetworkFaults {
   private record Cut(List<Address> sources, List<Address> destinations) {}
 
-  private static final List<Class<?>> MESSAGE_TYPES = List.of(Message.class.getPermittedSubclasses());
+  private static final List<Class<?>> MESSAGE_TYPES =
+      List.of(Message.class.getPermittedSubclasses());
 
   private final FaultContext context;
   private final SimulatedNetwork network;
@@ -85,7 +86,8 @@ final class NetworkFaults {
     MessageFilter filter =
         (_, recipient, message) -> matches.test(message) && names.contains(recipient.name());
     network.addDropFilter(filter);
-    recordChange(() -> "drop " + description + " to " + names + " for " + duration / 1_000_000 + " ms");
+    recordChange(
+        () -> "drop " + description + " to " + names + " for " + duration / 1_000_000 + " ms");
     context.scheduleUndo(duration, () -> network.removeDropFilter(filter));
   }
 
@@ -97,7 +99,7 @@ final class NetworkFaults {
 
   void healLinks() {
     cuts.clear();
-network.clearDropFilters();
+    network.clearDropFilters();
     network.healLinks();
     recordChange(() -> "all links heal");
   }
@@ -131,7 +133,7 @@ network.clearDropFilters();
     return listProcesses(cut.sources) + " -> " + listProcesses(cut.destinations);
   }
 
-private List<ReplicaProcess> listProcesses(List<Address> addresses) {
+  private List<ReplicaProcess> listProcesses(List<Address> addresses) {
     return context.getGroup().cluster().listProcesses().stream()
         .filter(process -> addresses.contains(process.getAddress()))
         .toList();

@@ -50,9 +50,13 @@ final class ProcessFaults {
     context.scheduleUndo(context.drawLongDuration(), process.getDisk()::cancelFaults);
   }
 
-  void restartAtOnce(Member member) { scheduler.getProcess(member).crash(drawCrashCause()); supervisor.ensureRunning(member); }
+  void restartAtOnce(Member member) {
+    scheduler.getProcess(member).crash(drawCrashCause());
+    supervisor.ensureRunning(member);
+  }
 
- void crashAtStart(Member member) { restartAtOnce(member);
+  void crashAtStart(Member member) {
+    restartAtOnce(member);
     crashAtDiskOperation(scheduler.getProcess(member));
   }
 

@@ -33,7 +33,7 @@ public final class Endpoint {
   private final List<Endpoint> connections = new ArrayList<>();
 
   private final long[] lastArrivalTimes = new long[Links.ADDRESSES.size()];
-private Map<MemberName, Address> seatAddresses = Map.of();
+  private Map<MemberName, Address> seatAddresses = Map.of();
   private long dialInterval;
   private long dialRound;
   private boolean closed;

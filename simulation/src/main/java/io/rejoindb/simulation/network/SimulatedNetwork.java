@@ -24,14 +24,13 @@ public final class SimulatedNetwork {
   private final SeededRandom random;
   private final Links links = new Links();
   private final List<Endpoint> endpoints = new ArrayList<>();
-private final List<MessageFilter> dropFilters = new ArrayList<>();
+  private final List<MessageFilter> dropFilters = new ArrayList<>();
   private final Map<MemberName, Address> publishedAddresses = new LinkedHashMap<>();
 
   /** Machines without power, which neither accept nor refuse connections. */
   private final Set<Address> silentAddresses = new HashSet<>();
 
   private LinkQuality quality = LinkQuality.RELIABLE;
-  
 
   public SimulatedNetwork(Environment environment) {
     this.environment = environment;

@@ -1,10 +1,10 @@
 package io.rejoindb.simulation.run;
 
 import io.rejoindb.simulation.invariant.BeyondFaultBound;
-import io.rejoindb.simulation.kernel.Environment;
-import java.util.function.Supplier;
 import io.rejoindb.simulation.kernel.Counters;
+import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Violation;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

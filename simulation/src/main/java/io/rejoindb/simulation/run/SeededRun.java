@@ -1,6 +1,5 @@
 package io.rejoindb.simulation.run;
 
-import io.rejoindb.simulation.fault.FaultMix;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.simulation.control.Convergence;
@@ -9,12 +8,10 @@ import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.control.Workload;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
-import io.rejoindb.simulation.host.ReplicaProcess;
-import io.rejoindb.simulation.invariant.BeyondFaultBound;
+import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import io.rejoindb.simulation.kernel.Violation;
 
 /** One seed: creates a group, injects the seed's faults under load, and requires convergence. */
 public final class SeededRun {
@@ -23,7 +20,9 @@ public final class SeededRun {
 
   /** A run that says less than its plan intended. */
   public enum Anomaly {
-    /** Damage came to light late, such as a flipped bit in an old segment, and exceeded the bound. */
+    /**
+     * Damage came to light late, such as a flipped bit in an old segment, and exceeded the bound.
+     */
     BOUND_EXCEEDED_UNPLANNED
   }
 
@@ -51,7 +50,7 @@ public final class SeededRun {
     return result;
   }
 
-private Verdict execute() {
+  private Verdict execute() {
     environment.trace().recordDecision("plan", plan::toString);
     group
         .cluster()
@@ -82,11 +81,12 @@ private Verdict execute() {
         throw convergence.createViolation();
       }
       if (group.checkers().faultBound().isExceeded()) {
-        if (!group.operator().forceRecover()) { return Verdict.ALL_LOGS_LOST; }
+        if (!group.operator().forceRecover()) {
+          return Verdict.ALL_LOGS_LOST;
+        }
         verdict = Verdict.CONVERGED_AFTER_FORCE;
       }
     }
     return verdict;
   }
-
 }

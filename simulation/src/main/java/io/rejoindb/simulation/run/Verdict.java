@@ -12,4 +12,7 @@ public enum Verdict {
   BEYOND_FAULT_BOUND,
   FAILED;
 
- boolean isBeyondBound() { return this != CONVERGED && this != FAILED; } }
+  boolean isBeyondBound() {
+    return this != CONVERGED && this != FAILED;
+  }
+}

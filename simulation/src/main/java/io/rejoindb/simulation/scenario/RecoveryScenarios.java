@@ -157,8 +157,7 @@ final class RecoveryScenarios {
         .getGroup()
         .cluster()
         .getWatermarks()
-        .recordPosition(
-            Objects.requireNonNull(leader.report().history()), leader.commitPosition());
+        .recordPosition(Objects.requireNonNull(leader.report().history()), leader.commitPosition());
     script.cutPower("ABCDE");
     script.startOn(backups);
     script.requireRefusal();

@@ -51,7 +51,13 @@ public enum Scenario {
 
   static final HostSettings SETTINGS =
       new HostSettings(
-          TIMING, HostSettings.createStorageOptions(4_096), 5 * MILLISECOND, MILLISECOND, 0, true, 0);
+          TIMING,
+          HostSettings.createStorageOptions(4_096),
+          5 * MILLISECOND,
+          MILLISECOND,
+          0,
+          true,
+          0);
 
   private final Group.Shape shape;
   private final Consumer<Script> steps;

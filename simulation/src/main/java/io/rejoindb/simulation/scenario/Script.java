@@ -1,11 +1,11 @@
 package io.rejoindb.simulation.scenario;
 
-import io.rejoindb.consensus.model.Peer;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -126,7 +126,9 @@ final class Script {
   }
 
   /** Replaces any earlier filter. */
-void dropMessages(MessageFilter filter) { group.cluster().getNetwork().clearDropFilters(); group.cluster().getNetwork().addDropFilter(filter);
+  void dropMessages(MessageFilter filter) {
+    group.cluster().getNetwork().clearDropFilters();
+    group.cluster().getNetwork().addDropFilter(filter);
   }
 
   /** Like {@link #partition}, but the connections stay open. */
@@ -140,11 +142,10 @@ void dropMessages(MessageFilter filter) { group.cluster().getNetwork().clearDrop
 
   /** Lets heartbeats reach the members {@code names}, but no entries. */
   void dropEntriesTo(String names) {
-    dropMessages(
-        (_, recipient, message) ->
-            names.contains(recipient.name().value())
-                && message instanceof Message.Append append
-                && !append.entries().isEmpty());
+    dropMessages((_, recipient, message) ->
+        names.contains(recipient.name().value())
+            && message instanceof Message.Append append
+            && !append.entries().isEmpty());
   }
 
   void heal() {

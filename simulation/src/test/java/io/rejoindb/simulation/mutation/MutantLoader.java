@@ -51,11 +51,10 @@ final class MutantLoader extends ClassLoader {
       sources.put(patch.className(), patch.applyTo(source));
     }
     List<JavaFileObject> units = new ArrayList<>();
-    sources.forEach(
-        (className, source) -> {
-          URI uri = URI.create("string:///" + className.replace('.', '/') + ".java");
-          units.add(SimpleJavaFileObject.forSource(uri, source));
-        });
+    sources.forEach((className, source) -> {
+      URI uri = URI.create("string:///" + className.replace('.', '/') + ".java");
+      units.add(SimpleJavaFileObject.forSource(uri, source));
+    });
     String classPath =
         Stream.of(Replica.class, Volume.class, Nullable.class, Logger.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
@@ -63,7 +62,9 @@ final class MutantLoader extends ClassLoader {
             .collect(joining(File.pathSeparator));
     List<String> options = List.of("-proc:none", "-cp", classPath, "-d", classDirectory.toString());
     StringWriter errors = new StringWriter();
-    if (!ToolProvider.getSystemJavaCompiler().getTask(errors, null, null, options, null, units).call()) {
+    if (!ToolProvider.getSystemJavaCompiler()
+        .getTask(errors, null, null, options, null, units)
+        .call()) {
       throw new IllegalStateException("the mutant does not compile: " + errors);
     }
   }

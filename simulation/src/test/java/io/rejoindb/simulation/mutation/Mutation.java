@@ -55,7 +55,9 @@ enum Mutation {
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
       new Patch(
-          "consensus.recovery.Evidence", "&& latest.supersedes(", "&& false && latest.supersedes(")),
+          "consensus.recovery.Evidence",
+          "&& latest.supersedes(",
+          "&& false && latest.supersedes(")),
   LOG_CLEARED_BEFORE_INSTALL(
       Scenario.CRASH_DURING_SNAPSHOT_FETCH,
       new Patch(
@@ -95,12 +97,16 @@ enum Mutation {
   READ_CONFIRMED_WITHOUT_WITNESS(
       Scenario.READ_FROM_THREE_WITHOUT_WITNESS,
       new Patch(
-          "consensus.reads.ReadRounds", "Quorum.findAgreedValue(", "Quorum.findDataMajorityValue(")),
+          "consensus.reads.ReadRounds",
+          "Quorum.findAgreedValue(",
+          "Quorum.findDataMajorityValue(")),
   /** Two conditions each imply a quorum of reports, so both have to go. */
   WITNESS_RECOVERY_HEARS_TOO_FEW(
       Scenario.RECOVER_ON_BOTH_SIDES,
       new Patch(
-          "consensus.recovery.RecoveryConditions", "&& heardCount >= Quorum.getSize(membership)", ""),
+          "consensus.recovery.RecoveryConditions",
+          "&& heardCount >= Quorum.getSize(membership)",
+          ""),
       new Patch("consensus.recovery.RecoveryMembership", "voterShortfall <= 0 &&", "")),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,

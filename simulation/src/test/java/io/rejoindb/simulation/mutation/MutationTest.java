@@ -64,7 +64,8 @@ class MutationTest {
   @Test
   void writeToForeignVolumeIsDetected() throws Exception {
     assertRandomFaultsBreak(
-        List.of(new Patch("storage.identity.VolumeRoot", "if (!found.equals(owner))", "if (false)")),
+        List.of(
+            new Patch("storage.identity.VolumeRoot", "if (!found.equals(owner))", "if (false)")),
         "RefusedVolumesAreUnchanged");
   }
 
