@@ -102,7 +102,8 @@ final class HttpRouter {
       HttpCall call, AccessRole requiredRole, Supplier<HttpResult> handler) {
     Optional<AccessRole> role = call.findPassword().flatMap(passwordHashes::authenticate);
     if (role.isEmpty()) {
-      return HttpResult.ofText(HttpResponseStatus.UNAUTHORIZED, "the password is missing or wrong");
+      // Not 401: HttpURLConnection discards the body of that response to a POST.
+      return HttpResult.ofText(HttpResponseStatus.FORBIDDEN, "the password is missing or wrong");
     }
     return role.get().includes(requiredRole)
         ? handler.get()

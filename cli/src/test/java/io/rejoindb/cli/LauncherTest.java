@@ -1,0 +1,165 @@
+package io.rejoindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the real scripts in a checkout whose Maven and JDK are stubs. */
+class LauncherTest {
+  private static final Path ROOT = Path.of(System.getProperty("rejoindb.root"));
+  private static final String MAVEN_STUB =
+      """
+      echo built >> "$BUILD_LOG"
+      echo "Maven output"
+      ! grep -q broken cli/src/main/* || exit 1
+      mkdir -p cli/target/lib
+      touch cli/target/lib/rocksdbjni-1.jar cli/target/lib/netty-transport-native-epoll-1.jar
+      cat cli/src/main/* > cli/target/rejoindb-cli-1.jar
+      """;
+  private static final String JAVA_STUB =
+      """
+      printf '%s\\n' "pid=$$" "$@"
+      for argument; do
+        case $argument in
+          -Drejoindb.aotCache=*) cache=${argument#*=} ;;
+          create-aot-cache) sleep 0.05; mkdir -p "${cache%/*}"; touch "$cache" ;;
+          wait) exec sleep 600 ;;
+        esac
+      done
+      """;
+
+  @TempDir Path directory;
+  private Path checkout;
+
+  @BeforeEach
+  void createCheckout() throws IOException {
+    checkout = directory.resolve("check out");
+    for (String script :
+        List.of(
+            "rejoindb",
+            "scripts/find-jdk.sh",
+            "scripts/select-image.sh",
+            "scripts/build-image.sh",
+            "scripts/jvm/common.options")) {
+      Files.createDirectories(checkout.resolve(script).getParent());
+      Files.copy(
+          ROOT.resolve(script), checkout.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    for (String file :
+        List.of("pom.xml", "cli/pom.xml", ".mvn/jvm.config", "cli/src/main/A", "cli/src/main/B")) {
+      writeFile(checkout.resolve(file), file);
+    }
+    writeScript(checkout.resolve("mvnw"), MAVEN_STUB);
+    writeFile(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
+    writeScript(directory.resolve("jdk/bin/java"), JAVA_STUB);
+    writeScript(
+        directory.resolve("jdk/bin/jar"), "mkdir -p META-INF/native; touch META-INF/native/a.so");
+  }
+
+  @Test
+  void buildsOnceForConcurrentStartsAndExecutesTheJvmWithItsArguments() throws Exception {
+    List<Process> processes = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      processes.add(start("replica", "two words", "*"));
+    }
+
+    for (Process process : processes) {
+      assertThat(readOutput(process))
+          .startsWith("pid=" + process.pid())
+          .endsWith("replica", "two words", "*")
+          .anyMatch(argument -> argument.startsWith("-XX:AOTCache="))
+          .doesNotContain("Maven output");
+    }
+    assertThat(countBuilds()).isEqualTo(1);
+  }
+
+  @Test
+  void rebuildsAfterAnEditWithAnOldDateAndAfterADeletion() throws Exception {
+    Path firstImage = buildImage();
+    Files.setLastModifiedTime(
+        writeFile(checkout.resolve("cli/src/main/A"), "edited"), FileTime.fromMillis(0));
+    Path secondImage = buildImage();
+    Files.delete(checkout.resolve("cli/src/main/B"));
+
+    assertThat(List.of(firstImage, secondImage, buildImage())).doesNotHaveDuplicates();
+    assertThat(firstImage).doesNotExist();
+  }
+
+  @Test
+  void keepsTheImageOfARunningProcess() throws Exception {
+    Path firstImage = buildImage();
+    Process running = start("wait");
+    try {
+      assertThat(running.inputReader().readLine()).startsWith("pid=");
+      writeFile(checkout.resolve("cli/src/main/A"), "edited");
+
+      assertThat(buildImage()).isNotEqualTo(firstImage);
+      assertThat(firstImage.resolve("lib/rejoindb-cli-1.jar")).exists();
+    } finally {
+      running.destroy();
+    }
+  }
+
+  @Test
+  void neverRunsOldCodeAfterAFailedBuild() throws Exception {
+    buildImage();
+    writeFile(checkout.resolve("cli/src/main/A"), "broken");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Process process = start("status");
+      assertThat(readOutput(process)).isEmpty();
+      assertThat(process.waitFor()).isNotZero();
+    }
+  }
+
+  @Test
+  void ignoresTheAotCacheOnceAJarIsReplaced() throws Exception {
+    writeFile(buildImage().resolve("lib/rejoindb-cli-1.jar"), "patched");
+
+    assertThat(readOutput(start("replica")))
+        .contains("replica")
+        .noneMatch(argument -> argument.startsWith("-XX:AOTCache="));
+  }
+
+  private Path buildImage() throws Exception {
+    assertThat(readOutput(start("status"))).contains("status");
+    return checkout.resolve(".build/current").toRealPath();
+  }
+
+  private Process start(String... arguments) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(checkout.resolve("rejoindb").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+    builder.environment().put("BUILD_LOG", directory.resolve("builds").toString());
+    builder.environment().remove("REJOINDB_CACHE_DIRECTORY");
+    return builder.start();
+  }
+
+  private int countBuilds() throws IOException {
+    return Files.readAllLines(directory.resolve("builds")).size();
+  }
+
+  private static List<String> readOutput(Process process) throws IOException {
+    return process.inputReader().readAllLines();
+  }
+
+  private static Path writeFile(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+
+  private static void writeScript(Path file, String text) throws IOException {
+    Files.setPosixFilePermissions(
+        writeFile(file, "#!/bin/sh\n" + text), PosixFilePermissions.fromString("rwx------"));
+  }
+}

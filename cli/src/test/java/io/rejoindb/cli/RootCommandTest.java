@@ -1,0 +1,99 @@
+package io.rejoindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonParser;
+import io.rejoindb.config.AddressFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RootCommandTest {
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errorOutput = new StringWriter();
+
+  @TempDir Path directory;
+
+  static Set<String> listCommands() {
+    return RootCommand.createCommandLine().getSubcommands().keySet();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommands")
+  void everyCommandHasHelpAndIsInTheManual(String command) {
+    assertThat(execute(command, "--help")).isZero();
+    assertThat(output.toString()).startsWith("Usage: rejoindb " + command);
+    assertThat(Path.of(System.getProperty("rejoindb.root"), "docs", "cli.md"))
+        .content()
+        .contains("`" + command);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          statsu                                               | Did you mean: rejoindb status
+          status --config /nonexistent/cluster.toml            | cluster.toml: no such file
+          status --config c --group x                          | expected an integer
+          init --config c --timeout 5                          | expected a duration
+          force-recover --config c --group 0                   | --accept-data-loss
+          force-recover --config c --accept-data-loss=false    | requires --accept-data-loss
+          replica --config c --name a --volume v --listen db1  | expected HOST:PORT
+          """)
+  void explainsABadCommandLineWithoutAStackTrace(String commandLine, String expectedMessage) {
+    assertThat(execute(commandLine.split(" ", -1))).isEqualTo(2);
+    assertThat(errorOutput.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    assertThat(output.toString()).isEmpty();
+  }
+
+  @Test
+  void configCreateNeverOverwritesAndPlacementPrintsAnAddressFile() throws IOException {
+    String[] create = {
+      "config",
+      "create",
+      "--directory",
+      directory.toString(),
+      "--name",
+      "orders",
+      "--groups",
+      "2",
+      "--json"
+    };
+    assertThat(execute(create)).isZero();
+    assertThat(
+            JsonParser.parseString(output.toString()).getAsJsonObject().getAsJsonArray("processes"))
+        .hasSize(11);
+    assertThat(execute(create)).isEqualTo(2);
+
+    output.getBuffer().setLength(0);
+    Path machineFile = Files.writeString(directory.resolve("machines"), "db1 a\ndb2 b\ndb3 c\n");
+    assertThat(
+            execute(
+                "placement",
+                "--config",
+                directory.resolve("cluster.toml").toString(),
+                "--machines",
+                machineFile.toString()))
+        .isZero();
+    assertThat(
+            AddressFile.readAddresses(
+                Files.writeString(directory.resolve("placed"), output.toString())))
+        .hasSize(11);
+  }
+
+  private int execute(String... arguments) {
+    return RootCommand.createCommandLine()
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errorOutput, true))
+        .execute(arguments);
+  }
+}
