@@ -1,6 +1,7 @@
 package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
@@ -12,6 +13,7 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
@@ -83,6 +85,20 @@ final class HttpGateway implements ProcessGateway {
       return call(name, address, request, RequestResult.class);
     } catch (IOException e) {
       return RequestResult.reject(HttpTransport.describeFailure(e));
+    }
+  }
+
+  @Override
+  public DigestReport requestDigest(MemberName name, Address address, @Nullable LogIndex index) {
+    String query = index == null ? "" : "?" + Endpoints.INDEX_PARAMETER + "=" + index;
+    String password = secrets.readPassword(AccessRole.ADMINISTRATOR);
+    var request =
+        new HttpTransport.Request(Endpoints.DIGEST + query, password, "{}", ACTION_TIMEOUT);
+    try {
+      return call(name, address, request, DigestReport.class);
+    } catch (IOException e) {
+      return DigestReport.ofUnavailable(
+          index == null ? LogIndex.ZERO : index, HttpTransport.describeFailure(e));
     }
   }
 

@@ -1,14 +1,17 @@
 package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the processes of one cluster. Implementations are thread-safe. */
 public interface ProcessGateway {
@@ -23,4 +26,10 @@ public interface ProcessGateway {
 
   /** Sends {@code action} to a process's core for {@code group}. A failure is a rejection. */
   RequestResult send(MemberName name, Address address, GroupId group, AdminAction action);
+
+  /**
+   * Asks a replica for its digest at the marker at {@code index}; if that is null, asks the leader
+   * to append a marker. A failure is part of the result.
+   */
+  DigestReport requestDigest(MemberName name, Address address, @Nullable LogIndex index);
 }

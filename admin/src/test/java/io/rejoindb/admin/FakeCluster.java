@@ -1,6 +1,7 @@
 package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
@@ -13,6 +14,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -160,6 +162,11 @@ public final class FakeCluster implements ProcessGateway {
   @Override
   public List<RecentEvents.Event> fetchEvents(MemberName name, Address address) {
     return events.stream().filter(event -> event.member().equals(name)).toList();
+  }
+
+  @Override
+  public DigestReport requestDigest(MemberName name, Address address, LogIndex index) {
+    return DigestReport.ofUnavailable(LogIndex.ZERO, "a fake process has no records");
   }
 
   @Override

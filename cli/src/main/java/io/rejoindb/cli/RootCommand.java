@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerCommand.WitnessCommand.class,
       InitCommand.class,
       StatusCommand.class,
+      VerifyCommand.class,
       BenchCommand.class,
       CheckCommand.class,
       DeclareLostCommand.class,

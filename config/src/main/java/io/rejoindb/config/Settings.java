@@ -137,6 +137,13 @@ public final class Settings {
           Setting.ofDuration(
               "records.token_window", "10m", "How long RJ.ONCE remembers a token's reply."));
 
+  public static final Setting<Long> BLOCK_CACHE_SIZE =
+      register(
+          Setting.ofByteCount(
+              "records.block_cache_size",
+              "32MiB",
+              "The memory with which each replica caches blocks of its data files."));
+
   private Settings() {}
 
   public static List<Setting<?>> getAll() {

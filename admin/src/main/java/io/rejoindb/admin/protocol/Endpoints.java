@@ -8,6 +8,9 @@ public final class Endpoints {
   /** Followed by an action's name, with the query parameter {@link #GROUP_PARAMETER}. */
   public static final String ACTION_PREFIX = "/v1/actions/";
 
+  /** A POST that appends a digest marker, or with {@link #INDEX_PARAMETER} reports its digest. */
+  public static final String DIGEST = "/v1/digest";
+
   public static final String METRICS = "/metrics";
   public static final String STARTED_PROBE = "/probes/started";
   public static final String READY_PROBE = "/probes/ready";
@@ -17,6 +20,7 @@ public final class Endpoints {
   public static final String SPARE_PROBE = "/probes/spare";
 
   public static final String GROUP_PARAMETER = "group";
+  public static final String INDEX_PARAMETER = "index";
   public static final String MEMBER_PARAMETER = "member";
 
   /** Addresses are recycled, so a request names its target, and any other process refuses it. */

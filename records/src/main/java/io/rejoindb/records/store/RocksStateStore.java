@@ -196,7 +196,7 @@ public final class RocksStateStore implements StateStore {
 
   /** Returns the digest at a marker, and starts to compute it at the first call. */
   public DigestStatus findDigest(LogIndex markerIndex) {
-    return markerIndex.isAfter(getAppliedIndex())
+    return !isClosing && markerIndex.isAfter(getAppliedIndex())
         ? new DigestStatus.Pending()
         : digests.findDigest(markerIndex);
   }

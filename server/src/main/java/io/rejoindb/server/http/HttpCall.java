@@ -8,8 +8,10 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A complete request, detached from its connection's buffers. */
 record HttpCall(
@@ -30,6 +32,12 @@ record HttpCall(
 
   GroupId getGroup() {
     return new GroupId(Integer.parseInt(getParameter(Endpoints.GROUP_PARAMETER)));
+  }
+
+  @Nullable LogIndex findIndex() {
+    return uri.parameters().containsKey(Endpoints.INDEX_PARAMETER)
+        ? new LogIndex(Long.parseLong(getParameter(Endpoints.INDEX_PARAMETER)))
+        : null;
   }
 
   Optional<byte[]> findPassword() {

@@ -74,7 +74,8 @@ final class HttpRouter {
   private HttpResult dispatch(HttpCall call) {
     String path = call.uri().path();
     boolean isAction = path.startsWith(Endpoints.ACTION_PREFIX);
-    HttpMethod expectedMethod = isAction ? HttpMethod.POST : HttpMethod.GET;
+    HttpMethod expectedMethod =
+        isAction || path.equals(Endpoints.DIGEST) ? HttpMethod.POST : HttpMethod.GET;
     if (!call.method().equals(expectedMethod)) {
       return HttpResult.ofText(HttpResponseStatus.METHOD_NOT_ALLOWED, "expected " + expectedMethod);
     }
@@ -87,6 +88,13 @@ final class HttpRouter {
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getStatus()));
       case Endpoints.EVENTS ->
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getEvents()));
+      case Endpoints.DIGEST ->
+          runAuthorized(
+              call,
+              AccessRole.ADMINISTRATOR,
+              () ->
+                  HttpResult.ofJson(
+                      Digests.requestDigest(node.findRecordService(), call.findIndex())));
       case Endpoints.METRICS -> Metrics.format(inspector.getStatus(), metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
       case Endpoints.READY_PROBE -> probes.checkReady();

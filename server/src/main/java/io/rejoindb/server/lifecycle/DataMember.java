@@ -72,6 +72,7 @@ final class DataMember implements Member {
             createRecordOptions(node.getConfig()),
             port,
             failure -> StorageEvents.reportFailure(node, failure));
+    node.setRecordService(records);
     topology =
         new Topology(
             node.getConfig().getLayout(),
@@ -85,8 +86,7 @@ final class DataMember implements Member {
   private static RecordOptions createRecordOptions(ClusterConfig config) {
     TokenPolicy tokenPolicy =
         new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
-    return RecordOptions.createDefault(
-        RecordOptions.createDefault().blockCacheBytes(), tokenPolicy);
+    return RecordOptions.createDefault(config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.records.RecordService;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.core.CoreHost;
 import io.rejoindb.server.network.ConsensusNetwork;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a process that do not depend on its volume or on its kind. */
 final class Node implements NodeHandle {
@@ -55,6 +57,7 @@ final class Node implements NodeHandle {
   private final PeerTransport transport;
   private final ConsensusNetwork network;
   private final CoreHost coreHost;
+  private volatile @Nullable RecordService recordService;
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
 
   /** Reads the configuration, and throws {@link ConfigException} if it is invalid. */
@@ -208,6 +211,15 @@ final class Node implements NodeHandle {
   @Override
   public PeerTransport getConnector() {
     return transport;
+  }
+
+  void setRecordService(RecordService recordService) {
+    this.recordService = recordService;
+  }
+
+  @Override
+  public @Nullable RecordService findRecordService() {
+    return recordService;
   }
 
   @Override

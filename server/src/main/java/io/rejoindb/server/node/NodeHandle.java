@@ -7,11 +7,13 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.RecordService;
 import io.rejoindb.server.transport.PeerConnector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running replica or witness process. The handle outlives restarts of the cores, and exists
@@ -37,6 +39,9 @@ public interface NodeHandle {
   PeerConnector getConnector();
 
   NodeState getState();
+
+  /** Returns the record service, or null in a witness. */
+  @Nullable RecordService findRecordService();
 
   /** Returns the one group of a replica, or all groups of a witness. */
   List<GroupId> getGroups();

@@ -1,0 +1,107 @@
+package io.rejoindb.admin.operation;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.DigestReport;
+import io.rejoindb.admin.protocol.DigestReport.State;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** {@code verify}: compares the records of a group's replicas at one log position, online. */
+public final class StateVerifier {
+  /** The result for one group. */
+  public enum Verdict {
+    /** Every data member has the same digest. */
+    IDENTICAL,
+    /** The digests that exist are the same, but some member has none. */
+    INCOMPLETE,
+    DIFFERENT
+  }
+
+  /** One member's answer. */
+  public record MemberDigest(MemberName name, DigestReport report) {}
+
+  /** The answers of one group's data members for the marker at {@code index}. */
+  public record GroupDigests(
+      GroupId id, Verdict verdict, LogIndex index, List<MemberDigest> members) {}
+
+  private final AdminClient client;
+  private final Supplier<Poller> pollers;
+
+  /** Creates a verifier that gives each group one of {@code pollers}, and so its own timeout. */
+  public StateVerifier(AdminClient client, Supplier<Poller> pollers) {
+    this.client = client;
+    this.pollers = pollers;
+  }
+
+  public GroupDigests verifyGroup(GroupId group) {
+    GroupView view = client.observeGroup(group);
+    DigestReport marker = placeMarker(view);
+    Map<MemberName, DigestReport> reports = new TreeMap<>();
+    for (Seat seat : view.getSeats()) {
+      if (seat.kind() == MemberKind.DATA) {
+        reports.put(seat.name(), marker);
+      }
+    }
+    Poller poller = pollers.get();
+    try {
+      while (pollPendingMembers(view, reports)) {
+        poller.waitFor("the digests of group " + group);
+      }
+    } catch (AdminException _) {
+      // The poller timed out. The members that are still pending make the result incomplete.
+    }
+    List<MemberDigest> members = new ArrayList<>();
+    reports.forEach((name, report) -> members.add(new MemberDigest(name, report)));
+    return new GroupDigests(group, judgeReports(reports.values()), marker.index(), members);
+  }
+
+  private DigestReport placeMarker(GroupView view) {
+    return view.findLeader()
+        .map(leader -> requestDigest(leader.observation(), null))
+        .orElse(DigestReport.ofUnavailable(LogIndex.ZERO, "the group has no leader"));
+  }
+
+  /** Updates the pending reports, and returns whether any is still pending. */
+  private boolean pollPendingMembers(GroupView view, Map<MemberName, DigestReport> reports) {
+    reports.replaceAll((name, report) ->
+        report.state() == State.PENDING
+            ? requestDigest(view.getObservation(name), report.index())
+            : report);
+    return reports.values().stream().anyMatch(report -> report.state() == State.PENDING);
+  }
+
+  private DigestReport requestDigest(Observation target, @Nullable LogIndex index) {
+    if (target.address() == null || target.failure() != null) {
+      return DigestReport.ofUnavailable(
+          Objects.requireNonNullElse(index, LogIndex.ZERO), "unreachable: " + target.failure());
+    }
+    return client.getGateway().requestDigest(target.name(), target.address(), index);
+  }
+
+  private static Verdict judgeReports(Collection<DigestReport> reports) {
+    List<String> digests =
+        reports.stream()
+            .filter(report -> report.state() == State.COMPUTED)
+            .map(DigestReport::detail)
+            .toList();
+    if (digests.stream().distinct().count() > 1) {
+      return Verdict.DIFFERENT;
+    }
+    return digests.size() == reports.size() ? Verdict.IDENTICAL : Verdict.INCOMPLETE;
+  }
+}

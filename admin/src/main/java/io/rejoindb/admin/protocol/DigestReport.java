@@ -1,0 +1,25 @@
+package io.rejoindb.admin.protocol;
+
+import io.rejoindb.consensus.model.LogIndex;
+
+/**
+ * What one replica says about its records at a digest marker.
+ *
+ * @param detail the SHA-256 in hexadecimal if the state is {@code COMPUTED}, else the reason
+ */
+public record DigestReport(State state, LogIndex index, String detail, long rowCount) {
+  /** How far the replica is. */
+  public enum State {
+    PENDING,
+    COMPUTED,
+    UNAVAILABLE
+  }
+
+  public static DigestReport ofPending(LogIndex index) {
+    return new DigestReport(State.PENDING, index, "the digest is not computed yet", 0);
+  }
+
+  public static DigestReport ofUnavailable(LogIndex index, String reason) {
+    return new DigestReport(State.UNAVAILABLE, index, reason, 0);
+  }
+}

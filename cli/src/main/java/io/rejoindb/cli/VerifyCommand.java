@@ -1,0 +1,77 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.operation.StateVerifier;
+import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
+import io.rejoindb.admin.operation.StateVerifier.MemberDigest;
+import io.rejoindb.admin.operation.StateVerifier.Verdict;
+import io.rejoindb.consensus.model.GroupId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb verify}. */
+@Command(
+    name = "verify",
+    description = {
+      "Compare the replicas' records at one log position, while they serve.",
+      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class VerifyCommand implements Callable<Integer> {
+  /** Groups share machines, so only a few read all their data at a time. */
+  private static final int GROUP_CONCURRENCY = 8;
+
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  @Option(names = "--group", paramLabel = "ID", description = "Verify only this group. Repeatable.")
+  List<GroupId> groups = new ArrayList<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for the digests of one group (default: 10m).")
+  Duration timeout = Duration.ofMinutes(10);
+
+  private record Report(boolean identical, List<GroupDigests> groups) {}
+
+  @Override
+  public Integer call() {
+    AdminClient client = cluster.openClient();
+    StateVerifier verifier = new StateVerifier(client, () -> report.createPoller(timeout));
+    List<GroupId> selected =
+        groups.isEmpty()
+            ? client.getConfig().getLayout().getGroups()
+            : ClusterOptions.checkGroups(client, groups);
+    List<GroupDigests> results = Parallel.map(selected, GROUP_CONCURRENCY, verifier::verifyGroup);
+    boolean identical = results.stream().allMatch(group -> group.verdict() == Verdict.IDENTICAL);
+    report.printReport(new Report(identical, results), formatText(results));
+    return identical ? 0 : 1;
+  }
+
+  private static String formatText(List<GroupDigests> results) {
+    StringBuilder text = new StringBuilder();
+    List<GroupDigests> problems =
+        results.stream().filter(group -> group.verdict() != Verdict.IDENTICAL).toList();
+    for (GroupDigests group : problems) {
+      text.append(
+          group.verdict() == Verdict.DIFFERENT
+              ? "Group %s: the replicas DIFFER at index %s. Keep a copy of the odd member's volume, and restart it on an empty one.%n"
+                  .formatted(group.id(), group.index())
+              : "Group %s: not every member has a digest.%n".formatted(group.id()));
+      for (MemberDigest member : group.members()) {
+        text.append("  %s  %s%n".formatted(member.name(), member.report().detail()));
+      }
+    }
+    return text.append(
+            "%d of %d groups have identical replicas."
+                .formatted(results.size() - problems.size(), results.size()))
+        .toString();
+  }
+}

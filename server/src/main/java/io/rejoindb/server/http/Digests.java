@@ -1,0 +1,39 @@
+package io.rejoindb.server.http;
+
+import io.rejoindb.admin.protocol.DigestReport;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.store.DigestStatus;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's side of {@code rejoindb verify}. */
+final class Digests {
+  private static final long COMMIT_TIMEOUT_SECONDS = 5;
+
+  private Digests() {}
+
+  /** Reports the digest at the marker at {@code index}; if that is null, appends a new marker. */
+  static DigestReport requestDigest(@Nullable RecordService records, @Nullable LogIndex index) {
+    if (records == null) {
+      throw new IllegalArgumentException("a witness has no records");
+    }
+    if (index == null) {
+      return records
+          .proposeDigestMarker()
+          .completeOnTimeout(Optional.empty(), COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join()
+          .map(DigestReport::ofPending)
+          .orElse(DigestReport.ofUnavailable(LogIndex.ZERO, "the leader changed; run again"));
+    }
+    return switch (records.findDigest(index)) {
+      case DigestStatus.Pending _ -> DigestReport.ofPending(index);
+      case DigestStatus.Computed(String digest, long rowCount) ->
+          new DigestReport(DigestReport.State.COMPUTED, index, digest, rowCount);
+      case DigestStatus.Unavailable _ ->
+          DigestReport.ofUnavailable(
+              index, "it has no state at this index: it restarted, was rebuilt or is refused");
+    };
+  }
+}
