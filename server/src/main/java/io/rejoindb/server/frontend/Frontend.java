@@ -28,8 +28,11 @@ public final class Frontend {
       "-ERR max number of clients reached\r\n".getBytes(US_ASCII);
   private static final long DRAIN_POLL_MILLIS = 5;
 
-  /** A draining connection stays open until it has been silent for this long. */
-  private static final long DRAIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /**
+   * While draining, a connection stays open until it has been silent for this long. The port stays
+   * open for as long after leading, because other groups redirect here until gossip reaches them.
+   */
+  private static final long DRAIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final FrontendContext context;
   private final ConnectionLoops loops;
@@ -39,6 +42,9 @@ public final class Frontend {
   // Confined to the core's event loop.
   private @Nullable Channel listener;
   private long lastConnectionId;
+
+  private volatile boolean isServing;
+  private volatile long servingEndNanos = System.nanoTime() - DRAIN_QUIET_NANOS;
 
   Frontend(
       FrontendOptions options,
@@ -63,9 +69,8 @@ public final class Frontend {
             new TopologyReplies(topology),
             new MemoryBudget(options.memoryBudgetBytes()),
             loops);
-    Runnable wakeHeldRequests = () -> loops.executeForEach(ClientConnection::onLeaderChanged);
-    topology.addOwnLeaderListener(wakeHeldRequests);
-    replica.addSessionListener(wakeHeldRequests);
+    topology.addOwnLeaderListener(this::onLeaderChanged);
+    replica.addSessionListener(this::onLeaderChanged);
   }
 
   /**
@@ -133,6 +138,14 @@ public final class Frontend {
     return loops.getConnectionCount();
   }
 
+  private void onLeaderChanged() {
+    if (isServing) {
+      servingEndNanos = System.nanoTime();
+    }
+    isServing = context.replica().findSession() != null;
+    loops.executeForEach(ClientConnection::onLeaderChanged);
+  }
+
   private void acceptChannel(Channel channel) {
     FrontendMetrics metrics = loops.getCoreLoop().getMetrics();
     if (loops.getConnectionCount() >= context.options().maxConnectionCount()) {
@@ -172,7 +185,8 @@ public final class Frontend {
 
   private void continueDrain(long deadlineNanos, CompletableFuture<Boolean> drained) {
     boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
-    boolean isDrained = loops.getConnectionCount() == 0;
+    boolean mayGetRedirections = System.nanoTime() - servingEndNanos < DRAIN_QUIET_NANOS;
+    boolean isDrained = loops.getConnectionCount() == 0 && (isOverdue || !mayGetRedirections);
     if (listener != null && (isOverdue || isDrained)) {
       listener.close();
     }

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
 
 /**
  * The frontend of {@code orders-0-0} on a loopback port. Of the two groups, its own has the keys
@@ -42,7 +44,11 @@ final class FrontendFixture implements AutoCloseable {
   private final InetSocketAddress socketAddress;
   private final List<RespSocket> sockets = new ArrayList<>();
 
-  FrontendFixture(Path directory, FrontendOptions options, boolean isAuthenticationRequired)
+  FrontendFixture(
+      Path directory,
+      FrontendOptions options,
+      boolean isAuthenticationRequired,
+      TransportSecurity security)
       throws IOException {
     ClusterLayout layout = new ClusterLayout("orders", 2, 3, 0);
     config = ConfigCreator.createCluster(directory.resolve("config"), layout, 7000);
@@ -60,13 +66,17 @@ final class FrontendFixture implements AutoCloseable {
             replica,
             replica.records,
             coreLoop,
-            _ -> {});
+            security::secureInbound);
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();
   }
 
   RespSocket connect() throws IOException {
-    sockets.add(new RespSocket(socketAddress));
+    return connect(SocketFactory.getDefault());
+  }
+
+  RespSocket connect(SocketFactory factory) throws IOException {
+    sockets.add(new RespSocket(factory.createSocket(), socketAddress));
     return sockets.getLast();
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.server.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -12,7 +13,9 @@ abstract class FrontendTestBase {
   RespSocket client;
 
   void startServer(FrontendOptions options, boolean isAuthenticationRequired) throws IOException {
-    server = new FrontendFixture(directory, options, isAuthenticationRequired);
+    server =
+        new FrontendFixture(
+            directory, options, isAuthenticationRequired, TransportSecurity.PLAINTEXT);
     client = server.connect();
   }
 

@@ -17,11 +17,12 @@ import java.util.List;
 
 /** A blocking client whose commands are words separated by spaces, and whose replies are text. */
 final class RespSocket implements AutoCloseable {
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final ByteBuf input = Unpooled.buffer(4 << 10);
 
-  RespSocket(InetSocketAddress address) throws IOException {
+  RespSocket(Socket socket, InetSocketAddress address) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(30_000);
     socket.setTcpNoDelay(true);
     socket.connect(address);

@@ -1,0 +1,135 @@
+package io.rejoindb.acceptance.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Unmodified Redis clients against real processes. */
+class StockClientsTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 0);
+  private static final List<String> KEY_OF_EACH_GROUP = List.of("b", "a");
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @Test
+  void jedisSeesNoErrorInRollingRestart() throws Exception {
+    LocalCluster cluster = startCluster();
+
+    verifyRollingRestart(cluster, CounterClient.connectJedis(getAddresses(cluster)));
+  }
+
+  @Test
+  void lettuceSeesNoErrorInRollingRestart() throws Exception {
+    LocalCluster cluster = startCluster();
+
+    verifyRollingRestart(cluster, CounterClient.connectLettuce(getAddresses(cluster)));
+  }
+
+  @Test
+  void ioredisSeesNoErrorInRollingRestart() throws Exception {
+    Path directory = Cli.ROOT.resolve("acceptance/src/test/node");
+    ExternalPrograms.requireInstalled(
+        "ioredis", Files.exists(directory.resolve("node_modules/ioredis")));
+    LocalCluster cluster = startCluster();
+    Address seed = getAddresses(cluster).getFirst();
+    String script = directory.resolve("increment.js").toString();
+
+    verifyRollingRestart(
+        cluster, CounterClient.startProgram("node", script, seed.host(), "" + seed.port()));
+  }
+
+  @Test
+  void redisCliSeesNoErrorInRollingRestart() throws Exception {
+    ExternalPrograms.requireOnPath("redis-cli");
+    LocalCluster cluster = startCluster();
+    Address seed = getAddresses(cluster).getFirst();
+
+    verifyRollingRestart(
+        cluster,
+        CounterClient.startProgram("redis-cli", "-c", "-h", seed.host(), "-p", "" + seed.port()));
+  }
+
+  @Test
+  void valkeyBenchmarkRunsInClusterMode() throws Exception {
+    ExternalPrograms.requireOnPath("valkey-benchmark");
+    Address seed = getAddresses(startCluster()).getFirst();
+    String command =
+        "valkey-benchmark --cluster -h %s -p %d -t set,get,incr,hset,mset -n 2000 -c 8 -P 4 -r 1000 --csv"
+            .formatted(seed.host(), seed.port());
+
+    Process process = new ProcessBuilder(command.split(" ")).redirectErrorStream(true).start();
+    clusters.closeLater(process::destroyForcibly);
+
+    assertThat(process.waitFor(LocalCluster.TIMEOUT)).isTrue();
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("\"SET\"", "\"GET\"", "\"INCR\"", "\"HSET\"", "\"MSET")
+        .doesNotContainIgnoringCase("error", "warning");
+    assertThat(process.exitValue()).isZero();
+  }
+
+  private LocalCluster startCluster() throws Exception {
+    return clusters.start(clusters.create(LAYOUT, 0, Map.of()));
+  }
+
+  private static List<Address> getAddresses(LocalCluster cluster) {
+    return LAYOUT.getAllProcesses().stream().map(cluster.getAddresses()::getAddress).toList();
+  }
+
+  /** Restarts every member, and so every leader, while each reply must be the next integer. */
+  private void verifyRollingRestart(LocalCluster cluster, CounterClient client) throws Exception {
+    clusters.closeLater(client);
+    AtomicLong roundCount = new AtomicLong();
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    FutureTask<Long> traffic =
+        new FutureTask<>(() -> incrementCounters(client, roundCount, isRunning));
+    Thread.ofPlatform().daemon().start(traffic);
+
+    for (int memberIndex = 0; memberIndex < LAYOUT.groupSize(); memberIndex++) {
+      waitForProgress(roundCount, traffic);
+      for (GroupId group : LAYOUT.getGroups()) {
+        MemberName name = LAYOUT.getMemberName(group, memberIndex);
+        assertThat(cluster.getProcess(name).stop()).isZero();
+        cluster.start(name);
+      }
+      cluster.waitUntilHealthy();
+    }
+    waitForProgress(roundCount, traffic);
+    isRunning.set(false);
+
+    assertThat(traffic).succeedsWithin(LocalCluster.TIMEOUT);
+  }
+
+  private static long incrementCounters(
+      CounterClient client, AtomicLong roundCount, AtomicBoolean isRunning) throws IOException {
+    while (isRunning.get()) {
+      for (String key : KEY_OF_EACH_GROUP) {
+        assertThat(client.increment().incrementCounter(key)).isEqualTo(roundCount.get() + 1);
+      }
+      roundCount.incrementAndGet();
+    }
+    return roundCount.get();
+  }
+
+  private static void waitForProgress(AtomicLong roundCount, FutureTask<Long> traffic) {
+    long expectedCount = roundCount.get() + 20;
+    Conditions.waitUntil("replies", () -> traffic.isDone() || roundCount.get() >= expectedCount);
+  }
+}
