@@ -31,3 +31,22 @@ log that nobody can supply.
   without the check-in after a stall.
 
 All three were found by reading, not by a test.
+
+## Start time
+
+A follower of an idle group of five with a witness was stopped and restarted, and timed from `exec`
+to its `PROVEN` line. The variants alternated in one image. The machine was a 32-core VM that other
+jobs kept at a load average of 40 to 75, so only the order of the medians means much.
+
+| Median, ms | No AOT cache, 7 runs | AOT cache, 9 runs | AOT cache, 13 runs |
+| --- | --- | --- | --- |
+| Everything on the main thread | 1,821 | 650 | 932 |
+| Netty initializes beside the configuration parser | 1,765 | 645 | |
+| RocksDB's library and the `flock` downcall load on another thread | | | 837 |
+| Both (kept) | 1,837 | 605 | 773 |
+
+Single runs with the cache ranged from 556 ms to 2.6 s. Parallel start-up gains little beside the
+cache, and nothing measurable on a saturated machine without it. Turning off Netty's JFR events, and
+fixing its machine and process ids, made no difference above the noise. In one trace, 230 ms passed
+before `ServerMain` was loaded, while the JVM loaded the cache's 5,450 classes; joining and
+promotion, after the volume was open, took about 70 ms.

@@ -1,6 +1,9 @@
 package io.rejoindb.server;
 
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.lifecycle.ServerProcess;
+import io.rejoindb.storage.disk.LocalDisk;
 import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +24,9 @@ public final class ServerMain {
     // A name may point to another address at any time.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    if (options.kind() == MemberKind.DATA) {
+      Thread.ofPlatform().name("preload").daemon().start(ServerMain::loadNativeCode);
+    }
     ServerProcess process = new ServerProcess(options, System.err::println);
     CompletableFuture<ExitCode> exitCode = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> process.reportFailure(failure));
@@ -32,6 +38,12 @@ public final class ServerMain {
       exitCode.complete(ExitCode.INTERNAL_ERROR);
     }
     return exitCode.join().getValue();
+  }
+
+  /** Overlaps what the volume needs with the start of the network. */
+  private static void loadNativeCode() {
+    LocalDisk.linkSystemCalls();
+    RocksStoreFactory.loadLibrary();
   }
 
   /** Halts the JVM, because after a signal it would exit with 128 plus the signal's number. */

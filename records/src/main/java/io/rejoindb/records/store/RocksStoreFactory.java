@@ -49,6 +49,11 @@ public final class RocksStoreFactory implements StateStore.Factory {
         });
   }
 
+  /** Does the one-time work of the first {@link #open} ahead of it. */
+  public static void loadLibrary() {
+    RocksDB.loadLibrary();
+  }
+
   @Override
   public StateStore open(Disk disk, String directory) throws IOException {
     RocksDB.loadLibrary();

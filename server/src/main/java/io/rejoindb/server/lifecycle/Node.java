@@ -51,8 +51,8 @@ final class Node implements NodeHandle {
   private final List<GroupId> groups;
   private final AddressBook addressBook;
   private final ListenAddresses addresses;
-  private final RandomGenerator random = new SecureRandom();
-  private final EventLoop eventLoop = Channels.createEventLoop("core");
+  private final RandomGenerator random;
+  private final EventLoop eventLoop;
   private final TransportSecurity security;
   private final PeerTransport transport;
   private final ConsensusNetwork network;
@@ -65,10 +65,15 @@ final class Node implements NodeHandle {
     this.options = options;
     this.signals = signals;
     this.eventLog = eventLog;
+    // Netty initializes while this thread reads the configuration and sets up cryptography.
+    CompletableFuture<EventLoop> startedLoop =
+        CompletableFuture.supplyAsync(
+            () -> Channels.createEventLoop("core"), getBlockingExecutor());
     config = ClusterConfig.load(options.configFile());
     groups = findGroups(config, options);
     addressBook = AddressBook.open(config, options.addressFile());
     addresses = ListenAddresses.resolve(options, addressBook);
+    random = new SecureRandom();
     UUID instanceId = new UUID(random.nextLong(), random.nextLong());
     ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
     byte[] secret = config.getSecrets().readClusterSecret();
@@ -77,12 +82,9 @@ final class Node implements NodeHandle {
             .findTlsFiles()
             .<TransportSecurity>map(TlsSecurity::new)
             .orElse(TransportSecurity.PLAINTEXT);
-    transport =
-        new PeerTransport(
-            eventLoop,
-            new Credentials(config.getClusterId(), self, secret, random),
-            security,
-            HANDSHAKE_TIMEOUT);
+    Credentials credentials = new Credentials(config.getClusterId(), self, secret, random);
+    eventLoop = startedLoop.join();
+    transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
     network =
         new ConsensusNetwork(
             eventLoop,

@@ -55,6 +55,11 @@ public final class LocalDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** Does the one-time work of the first {@link #lock} ahead of it. */
+  public static void linkSystemCalls() {
+    Libc.close(-1);
+  }
+
   /** Returns an absolute path that reaches {@code path} through the directory's descriptor. */
   public Path resolve(String path) {
     if (closed) {
