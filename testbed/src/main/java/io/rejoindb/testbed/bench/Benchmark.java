@@ -90,6 +90,7 @@ public record Benchmark(
   }
 
   private ScheduledExecutorService startProgressReports(CheckedLoad load) {
+    load.getProgress(); // Discards the slowest write of the warm-up.
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     timer.scheduleAtFixedRate(
         () -> progress.accept(load.getProgress().toString()),
