@@ -19,7 +19,10 @@ import io.rejoindb.testbed.load.ClusterClients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,8 @@ final class BenchCommand implements Callable<Integer> {
   private static final int CORES_PER_CLIENT_THREAD = 8;
   private static final int MAX_DEFAULT_CLIENT_THREAD_COUNT = 4;
 
+  @Spec CommandSpec spec;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -48,13 +53,9 @@ final class BenchCommand implements Callable<Integer> {
       names = "--groups",
       paramLabel = "N",
       description = "Of a temporary cluster (default: 1).")
-  @Nullable Integer groupCount;
+  int groupCount = 1;
 
-  @Option(
-      names = "--witnesses",
-      paramLabel = "N",
-      description = "Per group of a temporary cluster (default: as for 'config create').")
-  @Nullable Integer witnessCount;
+  @Mixin LocalLayoutOptions layoutOptions;
 
   @Mixin BenchOptions options;
 
@@ -85,13 +86,14 @@ final class BenchCommand implements Callable<Integer> {
       throw new ConfigException("--client-threads and --timeout must be positive");
     }
     if (configFile == null) {
-      ClusterLayout layout = createLayout();
+      ClusterLayout layout = layoutOptions.createLayout(groupCount);
       return options.execute(
           "RejoinDB", layout.groupCount(), benchmark -> runOnTemporaryCluster(benchmark, layout));
     }
-    if (groupCount != null || witnessCount != null || options.scenario != Scenario.STEADY) {
-      throw new ConfigException(
-          "--config cannot be combined with --groups, --witnesses or --scenario");
+    for (String option : List.of("--groups", "--group-size", "--witnesses", "--scenario")) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ConfigException(option + " needs a temporary cluster, so omit it or --config");
+      }
     }
     ClusterConfig config = ClusterConfig.load(configFile);
     return options.execute(
@@ -102,18 +104,6 @@ final class BenchCommand implements Callable<Integer> {
             return benchmark.runSteady(new ClientSender(client, !skipsTokens), config.getLayout());
           }
         });
-  }
-
-  private ClusterLayout createLayout() {
-    try {
-      return new ClusterLayout(
-          "orders",
-          Objects.requireNonNullElse(groupCount, 1),
-          ClusterLayout.DEFAULT_GROUP_SIZE,
-          Objects.requireNonNullElse(witnessCount, ClusterLayout.DEFAULT_WITNESSES_PER_GROUP));
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(String.valueOf(e.getMessage()));
-    }
   }
 
   private BenchResult runOnTemporaryCluster(Benchmark benchmark, ClusterLayout layout)

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import io.rejoindb.testbed.cluster.ExitCleanup;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,8 +69,8 @@ public final class BenchOptions {
   @Option(
       names = "--directory",
       paramLabel = "DIR",
-      description = "Where to create the temporary directory for volumes, logs and histories.")
-  Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+      description = "Where to create the temporary directory (default: ${DEFAULT-VALUE}).")
+  Path parentDirectory = Path.of("/var/tmp"); // /tmp is often in memory, where fsync does nothing.
 
   @Option(names = "--history", paramLabel = "FILE", description = "Keep the history in a new FILE.")
   @Nullable Path historyFile;
@@ -81,6 +83,9 @@ public final class BenchOptions {
   @Option(names = "--plot", paramLabel = "FILE", description = "Write latency over time as SVG.")
   @Nullable Path plotFile;
 
+  @Option(names = "--keep", description = "Keep the logs, volumes and history.")
+  boolean keepsFiles;
+
   @Mixin ReportOptions report;
 
   /**
@@ -91,26 +96,41 @@ public final class BenchOptions {
       throws IOException, InterruptedException {
     BenchPlan plan = createPlan(groupCount);
     checkOutputFiles();
-    Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "bench-");
-    report.printProgress("Temporary files are in " + directory);
+    Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "rejoindb-bench.");
     Path history = Objects.requireNonNullElse(historyFile, directory.resolve("load.history"));
-    BenchResult result;
-    try {
-      result = runner.run(new Benchmark(plan, history, directory, report::printProgress));
-    } catch (BenchException e) {
-      report.printProgress("rejoindb: " + e.getMessage());
-      return 1;
+    try (ExitCleanup _ = new ExitCleanup(() -> cleanUp(directory))) {
+      boolean isSuccess = false;
+      try {
+        BenchResult result = runner.run(new Benchmark(plan, history, directory, report::printProgress));
+        printResult(systemName, result);
+        isSuccess = !plan.isChecked() || result.report().violationCount() == 0;
+      } catch (BenchException e) {
+        report.printProgress("rejoindb: " + e.getMessage());
+      } finally {
+        keepsFiles |= !isSuccess && !Directories.isEmpty(directory);
+      }
+      return isSuccess ? 0 : 1;
     }
+  }
+
+  private void printResult(String systemName, BenchResult result) throws IOException {
     report.printReport(result.toJson(), result.toText());
     if (plotFile != null) {
       String title = systemName + ": " + scenario;
       Files.writeString(plotFile, LatencyPlot.render(title, result.report().statistics()), UTF_8);
     }
-    if (plan.isChecked() && result.report().violationCount() > 0) {
-      return 1;
+  }
+
+  /** After a signal, servers that this process started may still be writing to the directory. */
+  private void cleanUp(Path directory) throws IOException {
+    List<ProcessHandle> servers = ProcessHandle.current().children().toList();
+    servers.forEach(ProcessHandle::destroyForcibly);
+    servers.forEach(server -> server.onExit().join());
+    if (keepsFiles) {
+      report.printProgress("The logs, volumes and history are in " + directory + ".");
+    } else {
+      Directories.deleteTree(directory);
     }
-    Directories.deleteTree(directory);
-    return 0;
   }
 
   private BenchPlan createPlan(int groupCount) {

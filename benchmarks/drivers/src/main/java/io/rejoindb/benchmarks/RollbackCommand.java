@@ -24,7 +24,7 @@ final class RollbackCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory("rollback-");
+    Path directory = TemporaryCluster.createDirectory();
     boolean isSafe = true;
     System.out.println(
         "| System | Rolled back | Read without an intact copy | Read with all five started |");

@@ -52,7 +52,7 @@ public final class OperationsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory("operations-");
+    Path directory = TemporaryCluster.createDirectory();
     try (LocalCluster cluster =
             TemporaryCluster.start(directory, ClusterLayout.DEFAULT_WITNESSES_PER_GROUP);
         RejoinClient client = ClusterClients.createBuilder(cluster.getConfig(), null).build();
