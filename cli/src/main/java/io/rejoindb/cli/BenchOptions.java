@@ -10,6 +10,7 @@ import io.rejoindb.testbed.bench.BenchResult;
 import io.rejoindb.testbed.bench.Benchmark;
 import io.rejoindb.testbed.bench.Scenario;
 import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.ExitCleanup;
 import io.rejoindb.testbed.report.LatencyPlot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import io.rejoindb.testbed.cluster.ExitCleanup;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -96,12 +96,14 @@ public final class BenchOptions {
       throws IOException, InterruptedException {
     BenchPlan plan = createPlan(groupCount);
     checkOutputFiles();
-    Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "rejoindb-bench.");
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "rejoindb-bench.");
     Path history = Objects.requireNonNullElse(historyFile, directory.resolve("load.history"));
     try (ExitCleanup _ = new ExitCleanup(() -> cleanUp(directory))) {
       boolean isSuccess = false;
       try {
-        BenchResult result = runner.run(new Benchmark(plan, history, directory, report::printProgress));
+        BenchResult result =
+            runner.run(new Benchmark(plan, history, directory, report::printProgress));
         printResult(systemName, result);
         isSuccess = !plan.isChecked() || result.report().violationCount() == 0;
       } catch (BenchException e) {

@@ -49,6 +49,7 @@ public final class Main {
   }
 
   private static void printBooking(String label, OptionalLong remaining) {
-    System.out.println(label + ": " + (remaining.isPresent() ? remaining.getAsLong() + " left" : "full"));
+    System.out.println(
+        label + ": " + (remaining.isPresent() ? remaining.getAsLong() + " left" : "full"));
   }
 }

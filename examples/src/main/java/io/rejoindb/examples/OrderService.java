@@ -42,7 +42,8 @@ final class OrderService {
   Optional<Order> findOrder(String id) {
     return client
         .execute(Commands.getRecord(getHeaderKey(id)))
-        .map(header -> new Order(id, header.asHash().getText("state").orElseThrow(), header.version()));
+        .map(header ->
+            new Order(id, header.asHash().getText("state").orElseThrow(), header.version()));
   }
 
   List<String> listLines(String id) {

@@ -35,7 +35,10 @@ class BenchCommandTest {
     JsonObject report =
         runBench(
             "--scenario catch-up --backlog-size 2MiB --group-size 3 --witnesses 0",
-            "--directory", directory, "--plot", plot);
+            "--directory",
+            directory,
+            "--plot",
+            plot);
 
     assertThat(report.keySet())
         .contains(
@@ -102,7 +105,9 @@ class BenchCommandTest {
   private static JsonObject runBench(String options, Object... pathOptions) throws Exception {
     String words = LIGHT_LOAD + options;
     Cli.Result result =
-        Cli.run(Stream.concat(Arrays.stream(words.split(" ", -1)), Arrays.stream(pathOptions)).toArray());
+        Cli.run(
+            Stream.concat(Arrays.stream(words.split(" ", -1)), Arrays.stream(pathOptions))
+                .toArray());
     assertThat(result.exitCode()).as(result.errorOutput() + result.output()).isZero();
     return JsonParser.parseString(result.output()).getAsJsonObject();
   }

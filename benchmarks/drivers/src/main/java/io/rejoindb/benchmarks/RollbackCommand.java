@@ -9,7 +9,6 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.load.ClientSender;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

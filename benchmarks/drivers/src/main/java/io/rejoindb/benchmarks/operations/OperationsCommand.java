@@ -10,7 +10,6 @@ import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

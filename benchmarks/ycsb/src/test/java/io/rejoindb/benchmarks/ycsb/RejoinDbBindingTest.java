@@ -55,6 +55,7 @@ class RejoinDbBindingTest {
   }
 
   @Test
+  @SuppressWarnings("JdkObsolete") // The signature of scan() is YCSB's.
   void scansFromStartKeyInclusiveInKeyOrder() {
     for (String key : List.of("user1", "user19", "user2", "user20", "user3", "user4")) {
       BINDING.insert("scans", key, encodeFields(Map.of("key", key)));
@@ -63,7 +64,9 @@ class RejoinDbBindingTest {
 
     assertThat(BINDING.scan("scans", "user2", 3, null, rows)).isEqualTo(Status.OK);
 
-    assertThat(rows).map(row -> row.get("key").toString()).containsExactly("user2", "user20", "user3");
+    assertThat(rows)
+        .map(row -> row.get("key").toString())
+        .containsExactly("user2", "user20", "user3");
   }
 
   private static Map<String, ByteIterator> encodeFields(Map<String, String> fields) {
