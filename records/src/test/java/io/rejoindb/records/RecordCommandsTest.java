@@ -205,6 +205,15 @@ class RecordCommandsTest extends ServingFixture {
   }
 
   @Test
+  void memoryUsageCountsTheKeyAndTheValue() {
+    client.call("SET key value");
+    callAll(1000, index -> "HSET hash %03d 1234567".formatted(index));
+    assertThat(client.call("MEMORY USAGE key")).isEqualTo("8");
+    assertThat(client.call("MEMORY USAGE hash SAMPLES 0")).isEqualTo("10004");
+    assertThat(client.call("MEMORY USAGE missing")).isEqualTo("nil");
+  }
+
+  @Test
   void enforcesTheLimitsOfKeysAndValues() {
     assertThat(client.call("SET " + "k".repeat(4096) + " v")).isEqualTo("OK");
     assertThat(client.call("GET " + "k".repeat(4097))).contains("exceeds the limit of 4096");

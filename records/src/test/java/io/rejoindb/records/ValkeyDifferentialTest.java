@@ -69,7 +69,7 @@ class ValkeyDifferentialTest extends ServingFixture {
         .filteredOn(command -> command.isSupported() && !command.getGroup().equals("record"))
         .map(Command::getName)
         .filteredOn(name -> !covered.contains(name))
-        .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey");
+        .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory");
   }
 
   private static boolean areEquivalent(String name, Reply expected, Reply actual) {

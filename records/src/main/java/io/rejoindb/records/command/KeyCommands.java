@@ -2,6 +2,7 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
@@ -12,6 +13,8 @@ import java.util.Set;
 
 /** The commands on keys of any type. */
 final class KeyCommands {
+  private static final int SAMPLED_FIELD_COUNT = 16;
+
   private KeyCommands() {}
 
   static List<Command> createCommands() {
@@ -20,6 +23,7 @@ final class KeyCommands {
         .addRead("touch", -2, KeyPositions.ALL, KeyCommands::executeExists)
         .addRead("type", 2, KeyPositions.FIRST, KeyCommands::executeType)
         .addRead("dbsize", 1, KeyPositions.NONE, KeyCommands::executeDbsize)
+        .addRead("memory", -3, new KeyPositions(2, 2, 1), KeyCommands::executeMemoryUsage)
         .addWrite("del", -2, KeyPositions.ALL, KeyCommands::executeDel)
         .addWrite("unlink", -2, KeyPositions.ALL, KeyCommands::executeDel)
         .addWrite("rename", 3, KeyPositions.FIRST_TWO, KeyCommands::executeRename)
@@ -45,6 +49,33 @@ final class KeyCommands {
 
   private static Reply executeDbsize(KeyspaceReader keyspace, Arguments arguments) {
     return Reply.integer(keyspace.getKeyCount());
+  }
+
+  /** Replies the uncompressed size of a record; for a large hash, an estimate from a sample. */
+  private static Reply executeMemoryUsage(KeyspaceReader keyspace, Arguments arguments) {
+    if (!arguments.getKeyword(1).equals("USAGE")) {
+      throw new CommandException(
+          "ERR unknown subcommand '" + arguments.getText(1) + "'; expected USAGE");
+    }
+    boolean hasSamples = arguments.getCount() == 5 && arguments.getKeyword(3).equals("SAMPLES");
+    if (arguments.getCount() != 3 && !hasSamples) {
+      throw Arguments.createSyntaxError();
+    }
+    StoredRecord record = keyspace.findRecord(arguments.getBytes(2));
+    if (record == null) {
+      return Reply.NULL;
+    }
+    long valueBytes = record.getLength();
+    if (!record.isString()) {
+      HashReader hash = keyspace.openHash(record);
+      double meanFieldBytes =
+          hash.readPage(0, SAMPLED_FIELD_COUNT, ScanOptions.MAX_PAGE_BYTES).fields().stream()
+              .mapToInt(field -> field.name().length + field.value().length)
+              .average()
+              .orElse(0);
+      valueBytes = Math.round(meanFieldBytes * hash.getFieldCount());
+    }
+    return Reply.integer(record.getKey().length + valueBytes);
   }
 
   private static Reply executeDel(KeyspaceWriter keyspace, Arguments arguments) {
