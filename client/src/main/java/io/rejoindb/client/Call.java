@@ -90,8 +90,8 @@ final class Call<T> implements Request {
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
         ErrorReplyException cause = new ErrorReplyException(error);
-        if (error.message().contains("overload")) {
-          fail(cause); // Retries would add to the load.
+        if (error.message().contains("overload") && !getRouter().canRetryOverload()) {
+          fail(cause);
         } else if (prepareRetry(cause)) {
           getRouter().retryAfterBackoff(this);
         }

@@ -22,6 +22,10 @@ final class CallQueue {
     return calls.isEmpty();
   }
 
+  int getSize() {
+    return calls.size();
+  }
+
   void addOrFail(Call<?> call) {
     if (calls.size() < capacity) {
       calls.add(call);

@@ -22,6 +22,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private static final long TOPOLOGY_RELOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_BACKOFF_SHIFT = 8;
+  private static final int MAX_OVERLOAD_RETRIES = 1024;
 
   final TokenGenerator tokenGenerator = new TokenGenerator();
 
@@ -110,6 +111,11 @@ final class GroupRouter implements LeaderSearch.Listener {
         };
     long backoffMillis = 1L << Math.min(attemptCount, MAX_BACKOFF_SHIFT);
     context.eventLoop().schedule(retry, backoffMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** A brief overload is retried. In a lasting one, retries would multiply the load. */
+  boolean canRetryOverload() {
+    return inBackoff.getSize() < MAX_OVERLOAD_RETRIES;
   }
 
   void onCallSucceeded() {

@@ -36,7 +36,10 @@ public record Fault(
 
   @Override
   public String toString() {
-    String names = members.stream().map(MemberName::value).collect(Collectors.joining(", "));
-    return kind + " " + names + (targetsLeader ? " (leader)" : "");
+    String names =
+        members.stream()
+            .map(name -> name + (targetsLeader && name.equals(getMember()) ? " (leader)" : ""))
+            .collect(Collectors.joining(", "));
+    return kind + " " + names;
   }
 }

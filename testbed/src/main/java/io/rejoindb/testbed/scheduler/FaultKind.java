@@ -54,7 +54,7 @@ public enum FaultKind {
     PAIR_IN_GROUP,
     /** Members of two groups on one machine. */
     PAIR_ACROSS_GROUPS,
-    /** Two members of a group that runs behind proxies. */
+    /** One or two members of a group that runs behind proxies. */
     LINK,
     GROUP
   }

@@ -154,6 +154,9 @@ public final class FaultPlanner {
       return Optional.of(List.of(member));
     }
     GroupId group = layout.getGroupsOf(member).getFirst();
+    if (kind == FaultKind.ISOLATE) {
+      return Optional.of(List.of(member)).filter(_ -> group.value() < proxiedGroupCount);
+    }
     List<MemberName> groupMembers = shuffle(layout.getMembers(group));
     if (kind.scope == Scope.GROUP) {
       return Optional.of(groupMembers);

@@ -1,0 +1,137 @@
+package io.rejoindb.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RequestDecoder;
+import io.rejoindb.resp.RequestLimits;
+import io.rejoindb.resp.RespVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A scripted member of a cluster with one group. */
+final class FakeServer implements AutoCloseable {
+  /** A scripted reply that closes the connection instead. */
+  static final Reply DISCONNECT = Reply.error("DISCONNECT");
+
+  final List<List<String>> dataRequests = new CopyOnWriteArrayList<>();
+  final List<List<String>> sessionRequests = new CopyOnWriteArrayList<>();
+
+  /** Replies to the next data requests. When it is empty, the leader replies 1. */
+  final Queue<Reply> script = new ConcurrentLinkedQueue<>();
+
+  volatile List<FakeServer> members = List.of(this);
+  volatile FakeServer leader = this;
+  volatile String clusterId = "cluster";
+
+  /** While set, data requests and probes get no reply. */
+  volatile boolean isSilent;
+
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+
+  FakeServer() throws IOException {
+    new Thread(this::acceptConnections).start();
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  int getAcceptedCount() {
+    return sockets.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket socket = listener.accept();
+        sockets.add(socket);
+        new Thread(() -> serveConnection(socket)).start();
+      }
+    } catch (IOException e) {
+      // The listener was closed.
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    RequestDecoder decoder = new RequestDecoder(RequestLimits.DEFAULT);
+    ByteBuf in = Unpooled.buffer();
+    boolean isStalled = false;
+    try (socket) {
+      while (in.clear().writeBytes(socket.getInputStream(), 1 << 16) > 0 && !listener.isClosed()) {
+        ByteBuf out = Unpooled.buffer();
+        for (byte[][] request; (request = decoder.decode(in)) != null; ) {
+          Reply reply = answer(Arrays.stream(request).map(b -> new String(b, ISO_8859_1)).toList());
+          if (DISCONNECT.equals(reply)) {
+            return;
+          }
+          isStalled |= reply == null;
+          if (!isStalled) {
+            reply.encode(out, RespVersion.RESP2);
+          }
+        }
+        out.readBytes(socket.getOutputStream(), out.readableBytes());
+      }
+    } catch (IOException e) {
+      // The client or the test closed the socket.
+    }
+  }
+
+  private Reply answer(List<String> request) {
+    return switch (request.get(0)) {
+      case "RJ.SESSION" -> {
+        sessionRequests.add(request);
+        yield request.get(1).equals(clusterId) ? Reply.OK : Reply.error("WRONGCLUSTER another id");
+      }
+      case "RJ.WATERMARK" ->
+          Reply.array(
+              Reply.bulk(clusterId),
+              Reply.integer(0),
+              Reply.bulk("history"),
+              Reply.integer(1),
+              Reply.integer(7));
+      case "CLUSTER" -> describeSlots();
+      case "EXISTS" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();
+      default -> {
+        dataRequests.add(request);
+        Reply scripted = script.poll();
+        if (scripted != null) {
+          yield scripted;
+        }
+        yield isSilent ? null : equals(leader) ? Reply.integer(1) : createRedirect();
+      }
+    };
+  }
+
+  private Reply createRedirect() {
+    return Reply.error("MOVED 0 " + leader.getAddress());
+  }
+
+  private Reply describeSlots() {
+    List<Reply> entry = new ArrayList<>(List.of(Reply.integer(0), Reply.integer(16383)));
+    for (FakeServer member : members) {
+      entry.add(
+          Reply.array(Reply.bulk("127.0.0.1"), Reply.integer(member.listener.getLocalPort())));
+    }
+    return Reply.array(Reply.array(entry));
+  }
+}

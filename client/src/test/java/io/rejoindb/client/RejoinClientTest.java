@@ -1,0 +1,279 @@
+package io.rejoindb.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Routing, retries and failure types, against scripted servers. The first is the leader. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RejoinClientTest {
+  private static final Command<Long> WRITE = Commands.increment("key", 1);
+  private static final Command<Long> READ = Commands.getVersion("key");
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
+
+  private FakeServer first;
+  private FakeServer second;
+  private FakeServer third;
+  private RejoinClient client;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    first = new FakeServer();
+    second = new FakeServer();
+    third = new FakeServer();
+    listServers().forEach(server -> server.members = listServers());
+    electLeader(first);
+    client = createBuilder().build();
+  }
+
+  @AfterEach
+  void stopServers() throws IOException {
+    client.close();
+    for (FakeServer server : listServers()) {
+      server.close();
+    }
+  }
+
+  @Test
+  void connectsOnlyWhenAndWhereNeeded() {
+    assertThat(first.getAcceptedCount()).isZero();
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.dataRequests).hasSize(1);
+    assertThat(first.dataRequests.get(0))
+        .startsWith("RJ.ONCE", "key")
+        .endsWith("INCRBY", "key", "1");
+    assertThat(second.dataRequests).isEmpty();
+  }
+
+  @Test
+  void eachExecutionHasItsOwnToken() {
+    List<CompletableFuture<Long>> results =
+        IntStream.range(0, 2000).mapToObj(index -> client.submit(WRITE)).toList();
+
+    assertThat(results).allMatch(result -> result.join() == 1);
+    assertThat(first.dataRequests.stream().map(request -> request.get(2)).distinct()).hasSize(2000);
+  }
+
+  @Test
+  void followsARedirectAndRemembersTheLeader() {
+    electLeader(third);
+
+    client.execute(WRITE.withoutToken());
+    client.execute(READ);
+
+    assertThat(first.dataRequests).hasSize(1);
+    assertThat(third.dataRequests)
+        .containsExactly(List.of("INCRBY", "key", "1"), List.of("RJ.VERSION", "key"));
+  }
+
+  @Test
+  void leavesARedirectCycle() {
+    first.leader = second;
+    second.leader = first;
+    third.leader = third;
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(third.dataRequests).hasSize(1);
+  }
+
+  @Test
+  void findsTheSuccessorOfADeadLeader() throws IOException {
+    client.execute(WRITE);
+    first.close();
+    third.leader = third;
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(third.dataRequests).hasSize(1);
+  }
+
+  @Test
+  void resendsWithTheSameTokenWhenTheLeaderIsSilent() throws InterruptedException {
+    first.isSilent = true;
+    CompletableFuture<Long> result = client.submit(WRITE);
+    waitUntil(() -> !first.dataRequests.isEmpty());
+    electLeader(second);
+
+    assertThat(result.join()).isOne();
+
+    assertThat(second.dataRequests).containsExactly(first.dataRequests.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DISCONNECT", "UNKNOWNOUTCOME lost", "NOTAPPLIED full", "NOTAPPLIED overloaded"})
+  void retriesWithTheSameToken(String error) {
+    first.script.add(Reply.error(error));
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.dataRequests).hasSize(2).containsOnly(first.dataRequests.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DISCONNECT", "UNKNOWNOUTCOME lost"})
+  void neverRepeatsAnAmbiguousWriteWithoutAToken(String error) {
+    first.script.add(Reply.error(error));
+
+    assertThatExceptionOfType(UnknownOutcomeException.class)
+        .isThrownBy(() -> client.execute(WRITE.withoutToken()))
+        .satisfies(failure -> assertThat(failure.getToken()).isEmpty());
+
+    assertThat(first.dataRequests).hasSize(1);
+  }
+
+  @Test
+  void rejectionAfterAnAmbiguousAttemptIsAnUnknownOutcome() {
+    first.script.addAll(List.of(FakeServer.DISCONNECT, Reply.error("ROLLEDBACK behind")));
+
+    assertThatExceptionOfType(UnknownOutcomeException.class)
+        .isThrownBy(() -> client.execute(WRITE))
+        .satisfies(failure ->
+            assertThat(new String(failure.getToken().orElseThrow(), ISO_8859_1))
+                .isEqualTo(first.dataRequests.get(0).get(2)));
+  }
+
+  @Test
+  void errorReplyIsNotAppliedAndNotRetried() {
+    first.script.add(Reply.error("WRONGTYPE not a string"));
+
+    assertThatExceptionOfType(ErrorReplyException.class)
+        .isThrownBy(() -> client.execute(WRITE))
+        .satisfies(failure -> assertThat(failure.getCode()).isEqualTo("WRONGTYPE"));
+    assertThat(first.dataRequests).hasSize(1);
+  }
+
+  @Test
+  void timeoutIsUnknownOnlyForAWriteThatWasSent() {
+    client.execute(WRITE);
+    first.isSilent = true;
+
+    assertThatThrownBy(() -> client.execute(WRITE.withTimeout(SHORT_TIMEOUT)))
+        .isInstanceOf(UnknownOutcomeException.class);
+    assertThatThrownBy(() -> client.execute(READ.withTimeout(SHORT_TIMEOUT)))
+        .isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
+  void sendsNoCommandToAnotherCluster() {
+    try (RejoinClient pinned = createBuilder().clusterId("another cluster").build()) {
+      assertThatThrownBy(() -> pinned.execute(WRITE.withTimeout(SHORT_TIMEOUT)))
+          .isInstanceOf(NotAppliedException.class);
+    }
+
+    assertThat(listServers()).allMatch(server -> server.dataRequests.isEmpty());
+  }
+
+  @Test
+  void skipsARecycledAddress() {
+    first.clusterId = "another cluster";
+    second.leader = second;
+
+    try (RejoinClient viaSecond = createBuilder().seeds(second.getAddress()).build()) {
+      assertThat(viaSecond.execute(WRITE)).isOne();
+    }
+
+    assertThat(first.dataRequests).isEmpty();
+  }
+
+  @Test
+  void asksTheSeedSupplierWhenEveryAddressHasChanged() throws IOException {
+    AtomicReference<String> seed = new AtomicReference<>(first.getAddress());
+    try (RejoinClient moving = createBuilder().seeds(() -> List.of(seed.get())).build();
+        FakeServer moved = new FakeServer()) {
+      moving.execute(WRITE);
+      for (FakeServer server : listServers()) {
+        server.close();
+      }
+      seed.set(moved.getAddress());
+
+      assertThat(moving.execute(WRITE)).isOne();
+
+      assertThat(moved.dataRequests).hasSize(1);
+    }
+  }
+
+  @Test
+  void presentsItsWatermarkToTheNextLeader() throws InterruptedException {
+    client.execute(WRITE);
+    waitUntil(() -> !client.getWatermarks().isEmpty());
+    electLeader(second);
+
+    client.execute(WRITE);
+
+    assertThat(client.getWatermarks()).containsExactly(new Watermark(0, "history", 1, 7));
+    assertThat(second.sessionRequests)
+        .contains(List.of("RJ.SESSION", "cluster", "0", "history", "1", "7"));
+  }
+
+  @Test
+  void refusesCallsBeyondTheQueueCapacity() {
+    first.isSilent = true;
+    try (RejoinClient small = createBuilder().maxQueuedCalls(2).build()) {
+      CompletableFuture<?>[] results =
+          IntStream.range(0, 3)
+              .mapToObj(index -> small.submit(WRITE))
+              .toArray(CompletableFuture[]::new);
+
+      assertThatThrownBy(() -> CompletableFuture.anyOf(results).join())
+          .hasCauseInstanceOf(NotAppliedException.class)
+          .hasMessageContaining("maxQueuedCalls");
+    }
+  }
+
+  @Test
+  void closeCompletesPendingCallsAndRefusesNewOnes() throws InterruptedException {
+    first.isSilent = true;
+    CompletableFuture<Long> pending = client.submit(WRITE);
+    waitUntil(() -> !first.dataRequests.isEmpty());
+
+    client.close();
+
+    assertThatThrownBy(() -> pending.getNow(0L)).hasCauseInstanceOf(UnknownOutcomeException.class);
+    assertThatThrownBy(() -> client.execute(WRITE)).isInstanceOf(NotAppliedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host", "host:", ":7000", "host:70000", "host:x"})
+  void rejectsAMalformedSeed(String seed) {
+    assertThatThrownBy(() -> createBuilder().seeds(seed))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private ClientBuilder createBuilder() {
+    return RejoinClient.builder().seeds(first.getAddress()).timeout(Duration.ofSeconds(30));
+  }
+
+  private List<FakeServer> listServers() {
+    return List.of(first, second, third);
+  }
+
+  private void electLeader(FakeServer leader) {
+    listServers().forEach(server -> server.leader = leader);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.rejoindb.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class ReplyCodecTest {
+  private static final Reply SAMPLE =
+      Reply.map(
+          Reply.bulk("_key_".getBytes(UTF_8), 1, 3),
+          Reply.set(List.of(Reply.NULL, Reply.NULL_ARRAY, Reply.integer(-7), Reply.verbatim("é"))));
+
+  @Provide
+  Arbitrary<Reply> replies() {
+    Arbitrary<String> lines = Arbitraries.strings().withCharRange(' ', 'é').ofMaxLength(50);
+    Arbitrary<Reply> scalars =
+        Arbitraries.oneOf(
+            Arbitraries.just(Reply.NULL),
+            lines.map(Reply::simpleString),
+            lines.map(Reply::error),
+            lines.map(Reply::verbatim),
+            Arbitraries.longs().map(Reply::integer),
+            Arbitraries.bytes().array(byte[].class).map(Reply::bulk));
+    return Arbitraries.recursive(
+        () -> scalars,
+        element ->
+            Arbitraries.oneOf(
+                element.list().ofMaxSize(4).map(Reply::array),
+                element.list().ofMaxSize(4).map(Reply::set),
+                element.list().ofSize(2).map(Reply::map)),
+        0,
+        3);
+  }
+
+  @Property(tries = 500, seed = "1")
+  void decodesEncodedRepliesAtAnyFragmentSize(
+      @ForAll("replies") Reply reply, @ForAll @IntRange(min = 1, max = 100) int fragmentSize) {
+    byte[] encoded = encode(reply, RespVersion.RESP3);
+    assertThat(Fragments.decodeAll(encoded, fragmentSize, new ReplyDecoder()::decode))
+        .containsExactly(reply);
+  }
+
+  @Property(tries = 5000, seed = "1")
+  void corruptInputGivesTheSameOutcomeWholeAndByteByByte(
+      @ForAll("replies") Reply reply, @ForAll @IntRange(max = 40) int index, @ForAll byte value) {
+    byte[] encoded = encode(reply, RespVersion.RESP3);
+    encoded[index % encoded.length] = value;
+    assertThat(decodeOrDescribeError(encoded, 1))
+        .isEqualTo(decodeOrDescribeError(encoded, encoded.length));
+  }
+
+  @Test
+  void encodesEachVersionAsSpecified() {
+    assertThat(new String(encode(SAMPLE, RespVersion.RESP2), UTF_8))
+        .isEqualTo("*2\r\n$3\r\nkey\r\n*4\r\n$-1\r\n*-1\r\n:-7\r\n$2\r\né\r\n");
+    assertThat(new String(encode(SAMPLE, RespVersion.RESP3), UTF_8))
+        .isEqualTo("%1\r\n$3\r\nkey\r\n~4\r\n_\r\n_\r\n:-7\r\n=6\r\ntxt:é\r\n");
+  }
+
+  @Test
+  void lineBreaksInAnErrorCannotInjectAReply() {
+    assertThat(new String(encode(Reply.error("ERR a\r\n+OK"), RespVersion.RESP2), UTF_8))
+        .isEqualTo("-ERR a  +OK\r\n");
+  }
+
+  @Test
+  void rejectsDeepNesting() {
+    ByteBuf input = Unpooled.copiedBuffer("*1\r\n".repeat(1000), UTF_8);
+    ReplyDecoder decoder = new ReplyDecoder();
+    assertThatThrownBy(() -> decoder.decode(input))
+        .hasMessageContaining("nesting exceeds depth 32");
+  }
+
+  private static Object decodeOrDescribeError(byte[] input, int fragmentSize) {
+    try {
+      return Fragments.decodeAll(input, fragmentSize, new ReplyDecoder()::decode);
+    } catch (RespProtocolException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static byte[] encode(Reply reply, RespVersion version) {
+    ByteBuf out = Unpooled.buffer();
+    reply.encode(out, version);
+    return ByteBufUtil.getBytes(out);
+  }
+}
