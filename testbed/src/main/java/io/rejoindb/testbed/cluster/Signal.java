@@ -7,8 +7,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** The Linux signals that {@link Process} cannot send. */
-public enum Signal {
-  INTERRUPT(2),
+enum Signal {
   CONTINUE(18),
   STOP(19);
 
@@ -26,7 +25,7 @@ public enum Signal {
   }
 
   /** Sends this signal, and returns false if {@code process} has exited. */
-  public boolean sendTo(Process process) {
+  boolean sendTo(Process process) {
     try {
       return process.isAlive() && (int) KILL.invokeExact((int) process.pid(), number) == 0;
     } catch (Throwable e) {
