@@ -2,9 +2,9 @@ package io.rejoindb.consensus.election;
 
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.state.ReplicaContext;
 
@@ -35,15 +35,12 @@ public final class Ballot {
       context.send(candidate, new Message.VoteResponse(true, request.term(), granted));
       return granted;
     }
-    context.observeTerm(request.term());
-    DurableState current = context.state.getCurrent();
-    if (!upToDate
-        || !request.term().equals(current.term())
-        || (current.votedFor() != null && !generation.equals(current.votedFor()))) {
+    if (!upToDate || !isVoteAvailable(request.term(), generation)) {
+      context.observeTerm(request.term());
       context.send(candidate, new Message.VoteResponse(false, request.term(), false));
       return false;
     }
-    context.state.update(current.withVote(current.term(), generation));
+    context.voteFor(request.term(), generation);
     context.writes.runWhenDurable(() -> {
       // A later term may have come with a new generation, for which this vote was not given.
       if (context.getTerm().equals(request.term())) {
@@ -51,5 +48,11 @@ public final class Ballot {
       }
     });
     return true;
+  }
+
+  private boolean isVoteAvailable(Term term, GenerationId candidate) {
+    GenerationId votedFor = context.state.getCurrent().votedFor();
+    return term.isAfter(context.getTerm())
+        || (term.equals(context.getTerm()) && (votedFor == null || votedFor.equals(candidate)));
   }
 }

@@ -35,6 +35,7 @@ public final class Campaign {
   /** The members that voted for this process in the current term; null unless it is a candidate. */
   private @Nullable Set<MemberName> votes;
 
+  private final Set<MemberName> refusals = new HashSet<>();
   private long retryTime = Timers.LONG_AGO;
   private int attemptCount;
 
@@ -88,6 +89,9 @@ public final class Campaign {
   public void onVoteResponse(Peer voter, Envelope envelope, Message.VoteResponse response) {
     if (!response.granted()) {
       context.observeTerm(envelope.term());
+      if (votes != null && !response.preVote() && response.term().equals(context.getTerm())) {
+        onRefusal(voter);
+      }
       return;
     }
     Set<MemberName> granted = response.preVote() ? preVotes : votes;
@@ -105,11 +109,25 @@ public final class Campaign {
     }
   }
 
+  /** Retries soon if the vote is split: the connected members that have not refused are too few. */
+  private void onRefusal(Peer voter) {
+    refusals.add(voter.name());
+    Set<MemberName> undecided = new HashSet<>(Set.of(context.getName()));
+    context.peers.getConnectedPeers().forEach(peer -> undecided.add(peer.name()));
+    undecided.removeAll(refusals);
+    if (!isQuorum(undecided)) {
+      retryTime = Timers.LONG_AGO;
+      postponeBy(drawRetryDelay());
+    }
+  }
+
   private void startElection(String reason) {
-    context.voteForSelf();
+    context.voteFor(context.getTerm().next(), context.getGeneration());
     context.emitEvent(
         ReplicaEvent.Kind.ELECTION_STARTED, "term " + context.getTerm() + ": " + reason);
-    postponeBy(2 * drawRetryDelay());
+    // Votes wait for the voters' disks, so only a refusal is a reason to retry early.
+    postponeBy(context.timing.electionTimeout() + 2 * drawRetryDelay());
+    refusals.clear();
     Set<MemberName> termVotes = new HashSet<>();
     votes = termVotes;
     context.broadcast(new Message.VoteRequest(false, context.getTerm(), log.getLastPosition()));

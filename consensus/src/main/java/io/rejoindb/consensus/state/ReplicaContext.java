@@ -107,9 +107,14 @@ public final class ReplicaContext {
     }
   }
 
-  /** Moves to the next term with a vote for this process. */
-  public void voteForSelf() {
-    enterTerm(state.getCurrent().withVote(getTerm().next(), getGeneration()));
+  /** Votes in the current term, or moves to a later one and votes in it with one write. */
+  public void voteFor(Term term, GenerationId candidate) {
+    DurableState next = state.getCurrent().withVote(term, candidate);
+    if (term.isAfter(getTerm())) {
+      enterTerm(next);
+    } else {
+      state.update(next);
+    }
   }
 
   /**
