@@ -42,7 +42,7 @@ public final class WatchSet {
     }
   }
 
-  /** Returns true also if the session has changed, or if a {@code WATCH} was not carried out. */
+  /** Returns true also if the session has changed, or if too many keys were to be watched. */
   synchronized boolean hasChanged(KeyspaceWriter keyspace) {
     CreationLog currentLog = keyspace.getCreationLog();
     if (isOverflowed || !currentLog.equals(creationLog)) {

@@ -4,6 +4,7 @@ import static io.rejoindb.records.TestConnection.splitWords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +41,18 @@ class OnceTest extends ServingFixture {
     String transaction = "RJ.ONCE a t2 RJ.TXN a IF a MISSING DO 4 HSET a f v DO 2 HGETALL a";
     assertThat(client.call(transaction)).isEqualTo("[1 [1 {f v}]]");
     assertThat(client.call(transaction)).isEqualTo("[1 [1 {f v}]]");
+  }
+
+  @Test
+  void storedRepliesCountAgainstTheWriteLimitOfATransaction() {
+    client.call("SETRANGE a 8000000 x");
+    List<Request> reads =
+        IntStream.range(0, 3).mapToObj(n -> createRequest(createToken(true, n), "GET a")).toList();
+    Reply replies =
+        TestConnection.getReply(client.send(List.of(Request.exec(reads, null))).getFirst());
+    assertThat(TestConnection.getElements(replies))
+        .map(reply -> reply instanceof Reply.SimpleError)
+        .containsExactly(false, false, true);
   }
 
   @Test

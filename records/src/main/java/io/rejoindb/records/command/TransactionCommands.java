@@ -104,11 +104,7 @@ final class TransactionCommands {
       reply = failure.toReply();
     }
     TokenResult result = TokenResult.of(fingerprint, reply);
-    if (result.encodedReply().length > TokenResult.MAX_REPLY_BYTES) {
-      throw new CommandException(
-          "ERR the reply exceeds the %d bytes that RJ.ONCE can remember; nothing was changed"
-              .formatted(TokenResult.MAX_REPLY_BYTES));
-    }
+    keyspace.countWrittenBytes(result.encodedReply().length);
     tokens.addResult(token, result);
     return reply;
   }

@@ -94,6 +94,12 @@ public final class KeyspaceWriter extends KeyspaceReader {
     }
   }
 
+  /** Counts data that the request is about to store, and throws if it would write too much. */
+  public void countWrittenBytes(int length) {
+    requestStartBytes -= length;
+    checkWrittenBytes();
+  }
+
   public TokenTable getTokens() {
     return tokens;
   }

@@ -17,9 +17,6 @@ import java.nio.ByteBuffer;
  * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one
  */
 public record TokenResult(long fingerprint, byte[] encodedReply) {
-  /** Enough for any one value. */
-  public static final int MAX_REPLY_BYTES = RecordLimits.MAX_VALUE_BYTES + (64 << 10);
-
   private static final byte[] ENCODED_OK = {};
 
   public static TokenResult of(long fingerprint, Reply reply) {
