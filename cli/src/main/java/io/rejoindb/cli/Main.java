@@ -14,6 +14,6 @@ public final class Main {
     System.exit(
         serverOptions.isPresent()
             ? ServerMain.run(serverOptions.get())
-            : RootCommand.createCommandLine().execute(arguments));
+            : RootCommand.createCommandLine(arguments).execute(arguments));
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
@@ -30,34 +31,35 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description =
         "A replicated database that stays correct when replicas restart on wrong, stale, cloned or empty volumes.",
     footer = "%nRun 'rejoindb COMMAND --help' for a command's options.",
-    versionProvider = RootCommand.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      ConfigCommand.class,
-      ServerCommand.ReplicaCommand.class,
-      ServerCommand.WitnessCommand.class,
-      InitCommand.class,
-      StatusCommand.class,
-      VerifyCommand.class,
-      BenchCommand.class,
-      CheckCommand.class,
-      DeclareLostCommand.class,
-      ForceRecoverCommand.class,
-      SchedulerCommand.class,
-      SafeToStopCommand.class,
-      RollingRestartCommand.class,
-      MoveLeaderCommand.class,
-      ReplaceMemberCommand.class,
-      DrainCommand.class,
-      PlacementCommand.class,
-      DashboardCommand.class,
-      CreateAotCacheCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      InspectCommand.class,
-    })
+    versionProvider = RootCommand.VersionProvider.class)
 public final class RootCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          ConfigCommand.class,
+          PlacementCommand.class,
+          ServerCommand.ReplicaCommand.class,
+          ServerCommand.WitnessCommand.class,
+          InitCommand.class,
+          StatusCommand.class,
+          DashboardCommand.class,
+          SafeToStopCommand.class,
+          RollingRestartCommand.class,
+          MoveLeaderCommand.class,
+          ReplaceMemberCommand.class,
+          DrainCommand.class,
+          DeclareLostCommand.class,
+          ForceRecoverCommand.class,
+          VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          InspectCommand.class,
+          SchedulerCommand.class,
+          BenchCommand.class,
+          CheckCommand.class,
+          CreateAotCacheCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -70,8 +72,19 @@ public final class RootCommand {
 
   private RootCommand() {}
 
-  public static CommandLine createCommandLine() {
-    return configure(new CommandLine(new RootCommand()));
+  /**
+   * Creates the parser for {@code arguments}. If they name a subcommand it is the only one, because
+   * picocli takes longer to inspect all of them than most take to run.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    String firstArgument = arguments.length > 0 ? arguments[0] : "";
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(firstArgument))
+            .toList();
+    CommandLine commandLine = new CommandLine(new RootCommand());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+    return configure(commandLine);
   }
 
   /** Gives {@code commandLine} the value syntax and error handling of {@code rejoindb}. */

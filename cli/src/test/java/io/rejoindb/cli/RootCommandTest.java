@@ -91,7 +91,7 @@ class RootCommandTest {
   }
 
   private int execute(String... arguments) {
-    return RootCommand.createCommandLine()
+    return RootCommand.createCommandLine(arguments)
         .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(errorOutput, true))
         .execute(arguments);
