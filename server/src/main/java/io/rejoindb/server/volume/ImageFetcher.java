@@ -29,7 +29,9 @@ final class ImageFetcher implements AutoCloseable {
   private volatile @Nullable Fetch current;
   private volatile @Nullable TransferProgress progress;
 
-  /** Whether a failed fetch, or an earlier process, may have left files to resume from. */
+  /**
+   * Whether a failed or discarded fetch, or an earlier process, may have left files to resume from.
+   */
   private boolean mayHaveAbandonedImage = true;
 
   ImageFetcher(
@@ -57,16 +59,17 @@ final class ImageFetcher implements AutoCloseable {
         }));
   }
 
+  /** Cancels the fetch. What it has copied stays for now, so that the next fetch can resume. */
   void discardImage() {
     cancelFetch();
-    mayHaveAbandonedImage = false;
-    executor.execute(() -> supervisor.run(volume::discardImage));
+    mayHaveAbandonedImage = true;
   }
 
-  /** Frees the space of a partial image, once the replica has gone on without it. */
+  /** Frees the space of an unused image, once the replica has gone on without it. */
   void discardAbandonedImage() {
     if (mayHaveAbandonedImage) {
-      discardImage();
+      mayHaveAbandonedImage = false;
+      executor.execute(() -> supervisor.run(volume::discardImage));
     }
   }
 
@@ -122,14 +125,28 @@ final class ImageFetcher implements AutoCloseable {
     /** A failure of the peer, the connection or for lack of space ends only this fetch. */
     Optional<StagedImage> run() throws IOException {
       progress = new TransferProgress(source.name(), 0, 0);
+      long startNanos = System.nanoTime();
       try (ImageSource image = RemoteImage.open(connection, includeLog);
           ImageImport staging = volume.beginImport(image)) {
+        long preparedNanos = System.nanoTime();
         long totalBytes = image.getManifest().sumFileBytes();
         while (staging.copyNext()) {
           progress = new TransferProgress(source.name(), staging.getCompletedBytes(), totalBytes);
         }
-        return Optional.of(staging.finish());
+        long copiedNanos = System.nanoTime();
+        StagedImage staged = staging.finish();
+        LOGGER.info(
+            "Staged {} bytes from {}: prepared in {} ms, copied in {} ms, verified in {} ms",
+            totalBytes,
+            source,
+            (preparedNanos - startNanos) / 1_000_000,
+            (copiedNanos - preparedNanos) / 1_000_000,
+            (System.nanoTime() - copiedNanos) / 1_000_000);
+        return Optional.of(staged);
       } catch (ImageUnavailableException | DiskFullException failure) {
+        if (failure instanceof DiskFullException) {
+          volume.discardImage();
+        }
         if (!cancelled) {
           LOGGER.warn("Cannot fetch an image from {}: {}", source, failure.getMessage());
         }

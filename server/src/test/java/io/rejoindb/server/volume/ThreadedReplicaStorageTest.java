@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.StagedImage;
@@ -103,9 +104,7 @@ class ThreadedReplicaStorageTest {
 
   @Test
   void compactionIsReported() throws Exception {
-    for (int index = 1; replica.notifications.isEmpty() && index < 10_000; index++) {
-      commit(replica, createEntries(1, index, index));
-    }
+    commitUntilCompacted();
     LogPosition base = (LogPosition) replica.notifications.getFirst();
     assertThat(base.index().value()).isPositive();
     assertThat(replica.readFrom(base.index().value())).isEmpty();
@@ -130,6 +129,22 @@ class ThreadedReplicaStorageTest {
       commit(replica, createEntries(2, 26, 26));
       assertThat(replica.readFrom(21)).isEqualTo(createEntries(2, 21, 26));
     }
+  }
+
+  @Test
+  void aDiscardedImageStaysForResumingUntilTheLogIsCompacted() throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      commit(source, createEntries(1, 1, 20));
+      assertThat(fetchImage(source.peer)).isPresent();
+    }
+    storage.discardImage();
+    Peer gone = new Peer(new MemberName("gone"), replica.peer.process());
+    assertThat(fetchImage(gone)).isEmpty();
+    assertThat(directory.resolve("replica/data-2/store")).isNotEmptyDirectory();
+    commitUntilCompacted();
+    // A fetch runs on the same thread, after the deletion.
+    assertThat(fetchImage(gone)).isEmpty();
+    assertThat(directory.resolve("replica/data-2")).doesNotExist();
   }
 
   @Test
@@ -163,6 +178,12 @@ class ThreadedReplicaStorageTest {
 
   private Optional<StagedImage> fetchImage(Peer source) throws InterruptedException {
     return replica.await(result -> storage.fetchImage(source, true, result));
+  }
+
+  private void commitUntilCompacted() throws InterruptedException {
+    for (int index = 1; replica.notifications.isEmpty() && index < 10_000; index++) {
+      commit(replica, createEntries(1, index, index));
+    }
   }
 
   private Runnable recordCompletion(int number) {
