@@ -31,6 +31,14 @@ require_programs() {
   done
 }
 
+# Usage: add_default_options --NAME=VALUE...
+# Appends to the array bench_options each of these options that it does not have yet.
+add_default_options() {
+  for option in "$@"; do
+    [[ " ${bench_options[*]} " == *" ${option%%=*}"[\ =]* ]] || bench_options+=("$option")
+  done
+}
+
 # Usage: run_bench SYSTEM OUTPUT_PREFIX OPTION...
 # Writes OUTPUT_PREFIX.{json,svg,log}. A failed run is reported and leaves no JSON.
 run_bench() {

@@ -6,6 +6,8 @@
 
 output_directory=${1:?expected OUTPUT_DIRECTORY}
 shift
+bench_options=("$@")
+add_default_options --workload=key-value --keys-per-group=10000 --preload
 systems=${SYSTEMS:-rejoindb etcd}
 all_scenarios="steady rolling-restart rolling-restart-faulty rolling-restart-hot leader-kill
   leader-pause leader-partition restart catch-up catch-up-empty cold-restart overload"
@@ -24,7 +26,7 @@ for run in $(seq "${RUN_COUNT:-3}"); do
     for system in $systems; do
       if is_supported "$system" "$scenario"; then
         run_bench "$system" "$output_directory/$scenario.$system.$run" --scenario "$scenario" \
-          --workload key-value --keys-per-group 10000 --preload "$@"
+          "${bench_options[@]}"
       fi
     done
   done

@@ -6,6 +6,9 @@
 
 output_directory=${1:?expected OUTPUT_DIRECTORY}
 shift
+bench_options=("$@")
+add_default_options --workload=key-value --distribution=uniform --keys-per-group=100000 \
+  --value-size=1KiB --preload --duration=10s
 systems=${SYSTEMS:-rejoindb etcd jraft}
 concurrency=${CONCURRENCY:-4096}
 
@@ -34,9 +37,7 @@ for run in $(seq "${RUN_COUNT:-3}"); do
   for case_name in ${CASES:-writes reads mix one-writer one-reader average-group}; do
     for system in $systems; do
       read -ra options <<<"${options_by_case[$case_name]} $(get_system_options "$system" "$case_name")"
-      run_bench "$system" "$output_directory/$case_name.$system.$run" --workload key-value \
-        --distribution uniform --keys-per-group 100000 --value-size 1KiB --preload --duration 10s \
-        "${options[@]}" "$@"
+      run_bench "$system" "$output_directory/$case_name.$system.$run" "${options[@]}" "${bench_options[@]}"
     done
   done
 done

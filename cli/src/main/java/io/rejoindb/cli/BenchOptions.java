@@ -11,6 +11,7 @@ import io.rejoindb.testbed.bench.Benchmark;
 import io.rejoindb.testbed.bench.Scenario;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.ExitCleanup;
+import io.rejoindb.testbed.load.LoadOptions;
 import io.rejoindb.testbed.report.LatencyPlot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,14 +139,17 @@ public final class BenchOptions {
   private BenchPlan createPlan(int groupCount) {
     Duration interval = duration.dividedBy(MAX_PLANNED_INTERVAL_COUNT);
     try {
-      return new BenchPlan(
-          scenario,
+      LoadOptions load =
           traffic
               .createBuilder(scenario, groupCount)
               .warmUp(warmUp)
               .seriesInterval(
                   interval.compareTo(MIN_SERIES_INTERVAL) > 0 ? interval : MIN_SERIES_INTERVAL)
-              .build(),
+              .build();
+      var _ = load.computeKeyCount(groupCount); // Refuses too many keys before a cluster starts.
+      return new BenchPlan(
+          scenario,
+          load,
           duration,
           Quantities.parseByteCount(dataSize),
           Quantities.parseByteCount(backlogSize),

@@ -20,7 +20,8 @@ final class OverloadScript implements Script {
     CheckedLoad load = run.load;
     Pacing plannedPacing = run.plan.load().pacing();
     double readShare = plannedPacing.readShare();
-    Duration phaseDuration = run.plan.duration().dividedBy(TIMED_PHASE_COUNT);
+    Duration phaseDuration =
+        Duration.ofSeconds(Math.max(run.plan.duration().toSeconds() / TIMED_PHASE_COUNT, 1));
     Thread.sleep(phaseDuration);
 
     startPhase(load, "top", new Pacing.ClosedLoop(TOP_THROUGHPUT_CONCURRENCY, readShare));

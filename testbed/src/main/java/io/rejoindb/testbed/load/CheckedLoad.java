@@ -40,8 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedLoad implements AutoCloseable {
   private static final String FIRST_PHASE = "load";
   private static final String DEFAULT_KEY_VALUE_SPACE = "bench";
-  private static final int MAX_KEY_COUNT = 1_000_000_000;
-  private static final Duration PRELOAD_RETRY_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration PRELOAD_RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_SWEEP_CONCURRENCY = 1024;
   private static final int MAX_SWEEP_BYTES = 16 << 20;
 
@@ -128,7 +127,7 @@ public final class CheckedLoad implements AutoCloseable {
                   executor,
                   closedLoop.concurrency(),
                   () -> requests.drawRequest(readShare),
-                  _ -> {});
+                  (_, _) -> {});
         });
   }
 
@@ -157,7 +156,7 @@ public final class CheckedLoad implements AutoCloseable {
   /**
    * Stops the load and reads every key that it wrote. A key that stays unreadable is a violation.
    *
-   * @param retryTimeout how long after the first failed read to give up
+   * @param retryTimeout for how long every read must fail before the read-back gives up
    */
   public void readBack(Duration retryTimeout) throws InterruptedException {
     stop();
@@ -219,16 +218,13 @@ public final class CheckedLoad implements AutoCloseable {
   }
 
   private static KeySpace createKeySpace(LoadOptions options, ClusterLayout layout, int sourceId) {
-    long keyCount = (long) options.keysPerGroup() * layout.groupCount();
-    if (keyCount > MAX_KEY_COUNT) {
-      throw new IllegalArgumentException(
-          "the number of keys must be at most %d, but is %d".formatted(MAX_KEY_COUNT, keyCount));
-    }
     String defaultName =
         options.workload() == LoadOptions.WorkloadKind.ORDERS
             ? "orders-" + Integer.toHexString(sourceId)
             : DEFAULT_KEY_VALUE_SPACE;
     return new KeySpace(
-        Objects.requireNonNullElse(options.keySpace(), defaultName), (int) keyCount, layout);
+        Objects.requireNonNullElse(options.keySpace(), defaultName),
+        options.computeKeyCount(layout.groupCount()),
+        layout);
   }
 }

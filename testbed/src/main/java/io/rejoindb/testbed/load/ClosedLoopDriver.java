@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class ClosedLoopDriver implements Driver {
 
   private final RequestExecutor executor;
   private final Supplier<@Nullable Request> requests;
-  private final Consumer<Request> failureListener;
+  private final BiConsumer<Request, Outcome> resultListener;
   private final CountDownLatch completion;
   private volatile boolean isStopped;
 
@@ -28,10 +28,10 @@ final class ClosedLoopDriver implements Driver {
       RequestExecutor executor,
       int concurrency,
       Supplier<@Nullable Request> requests,
-      Consumer<Request> failureListener) {
+      BiConsumer<Request, Outcome> resultListener) {
     this.executor = executor;
     this.requests = requests;
-    this.failureListener = failureListener;
+    this.resultListener = resultListener;
     completion = new CountDownLatch(concurrency);
   }
 
@@ -39,14 +39,14 @@ final class ClosedLoopDriver implements Driver {
    * Starts sending.
    *
    * @param requests thread-safe; returns null when there are no more
-   * @param failureListener thread-safe; receives each request that failed
+   * @param resultListener thread-safe; receives each request with its outcome
    */
   static Driver start(
       RequestExecutor executor,
       int concurrency,
       Supplier<@Nullable Request> requests,
-      Consumer<Request> failureListener) {
-    var driver = new ClosedLoopDriver(executor, concurrency, requests, failureListener);
+      BiConsumer<Request, Outcome> resultListener) {
+    var driver = new ClosedLoopDriver(executor, concurrency, requests, resultListener);
     for (int index = 0; index < concurrency; index++) {
       driver.sendNextRequest();
     }
@@ -73,8 +73,8 @@ final class ClosedLoopDriver implements Driver {
   }
 
   private void handleResult(Request request, Outcome outcome) {
+    resultListener.accept(request, outcome);
     if (outcome.isFailure()) {
-      failureListener.accept(request);
       AFTER_FAILURE.execute(this::sendNextRequest);
     } else {
       sendNextRequest();

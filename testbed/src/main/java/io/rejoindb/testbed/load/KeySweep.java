@@ -1,5 +1,6 @@
 package io.rejoindb.testbed.load;
 
+import io.rejoindb.testbed.history.Outcome;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.function.IntFunction;
@@ -13,7 +14,7 @@ final class KeySweep {
   private final long timeoutNanos;
   private int nextIndex;
 
-  /** When the first request failed; the timeout runs from then. */
+  /** The first failure since the last answer. The timeout runs from then. */
   private long firstFailureNanos = Long.MAX_VALUE;
 
   private KeySweep(BitSet keys, IntFunction<Request> requestFactory, Duration timeout) {
@@ -25,7 +26,7 @@ final class KeySweep {
   /**
    * Sweeps {@code keys}, and returns those without an answer.
    *
-   * @param retryTimeout how long after the first failure to give up
+   * @param retryTimeout for how long every request must fail before the sweep gives up
    */
   static BitSet run(
       RequestExecutor executor,
@@ -36,7 +37,7 @@ final class KeySweep {
       throws InterruptedException {
     var sweep = new KeySweep(keys, requestFactory, retryTimeout);
     do {
-      ClosedLoopDriver.start(executor, concurrency, sweep::createNextRequest, sweep::addFailure)
+      ClosedLoopDriver.start(executor, concurrency, sweep::createNextRequest, sweep::recordResult)
           .awaitCompletion();
     } while (sweep.prepareNextPass());
     return sweep.unsentKeys;
@@ -56,9 +57,13 @@ final class KeySweep {
     return keyIndex;
   }
 
-  private synchronized void addFailure(Request request) {
-    failedKeys.set(request.keyIndex());
-    firstFailureNanos = Math.min(firstFailureNanos, HistoryClock.getNanos());
+  private synchronized void recordResult(Request request, Outcome outcome) {
+    if (outcome.isFailure()) {
+      failedKeys.set(request.keyIndex());
+      firstFailureNanos = Math.min(firstFailureNanos, HistoryClock.getNanos());
+    } else {
+      firstFailureNanos = Long.MAX_VALUE;
+    }
   }
 
   /** Returns whether there are failed keys, and time to repeat them. */

@@ -28,6 +28,7 @@ public record LoadOptions(
   public static final int DEFAULT_KEYS_PER_GROUP = 1_000;
   public static final double DEFAULT_ZIPF_EXPONENT = 0.8;
 
+  private static final int MAX_KEY_COUNT = 1_000_000_000;
   private static final Pattern KEY_SPACE = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
 
   /** The kinds of traffic. */
@@ -62,6 +63,16 @@ public record LoadOptions(
     if (!seriesInterval.isPositive()) {
       throw new IllegalArgumentException("seriesInterval must be positive: " + seriesInterval);
     }
+  }
+
+  /** Returns the total number of keys, or throws {@link IllegalArgumentException} if too large. */
+  public int computeKeyCount(int groupCount) {
+    long keyCount = (long) keysPerGroup * groupCount;
+    if (keyCount > MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "the number of keys must be at most %d, but is %d".formatted(MAX_KEY_COUNT, keyCount));
+    }
+    return (int) keyCount;
   }
 
   /** Returns a builder for the order workload at one group's rate, with Zipf-distributed keys. */

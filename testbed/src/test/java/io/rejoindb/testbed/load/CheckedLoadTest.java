@@ -102,6 +102,16 @@ class CheckedLoadTest {
   }
 
   @Test
+  void acceptsWritesThatSenderRepeatsWithNewValues() throws Exception {
+    try (var server = new InMemoryServer(Fault.LOST_REPLY_WITH_RETRY)) {
+      LoadReport report = runLoad(server, createOptions(WorkloadKind.KEY_VALUE));
+
+      assertThat(report.checkResult().examples()).isEmpty();
+      assertThat(report.failedRequestCount()).isZero();
+    }
+  }
+
+  @Test
   void chargesPauseToEveryRequestThatWasDueDuringIt() throws Exception {
     try (var server = new InMemoryServer(Fault.NONE);
         CheckedLoad load = startLoad(server, LoadOptions.builder().rates(2_000, 0))) {

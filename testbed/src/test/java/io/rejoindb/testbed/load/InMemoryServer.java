@@ -23,6 +23,8 @@ final class InMemoryServer implements CommandSender, AutoCloseable {
     NONE,
     /** Legal: some writes are applied and some are not, and their replies are lost. */
     LOST_REPLY,
+    /** Legal: an applied write's reply is lost, and the sender writes a new value instead. */
+    LOST_REPLY_WITH_RETRY,
     LOST_WRITE,
     DOUBLE_APPLY,
     APPLIED_BUT_REJECTED,
@@ -85,6 +87,9 @@ final class InMemoryServer implements CommandSender, AutoCloseable {
         executeCommand(words);
       }
       callback.onFailure(Outcome.UNKNOWN, "lost reply");
+    } else if (isWrite && drawFault(Fault.LOST_REPLY_WITH_RETRY)) {
+      executeCommand(words);
+      sendCommand(callback.replaceUnknownWrite(), true, callback);
     } else if (isWrite && drawFault(Fault.APPLIED_BUT_REJECTED)) {
       executeCommand(words);
       callback.onFailure(Outcome.NOT_APPLIED, "rejected");
