@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   static final long DUPLICATE_CLOSE_DELAY_MILLIS = 1000;
 
-  /** The bound of the outbound queue. The core's flow control normally stays far below it. */
-  static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(24 << 20, 32 << 20);
+  /** The bound of the outbound queue: above the core's window plus one largest entry. */
+  static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(40 << 20, 48 << 20);
 
   private final ProcessInfo remote;
   private final long creationNanos = System.nanoTime();
