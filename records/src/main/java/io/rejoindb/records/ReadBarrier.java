@@ -5,6 +5,9 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.store.RocksStateStore;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** Holds reads until leadership is confirmed and the store has applied the read index. */
 final class ReadBarrier {
@@ -14,6 +17,8 @@ final class ReadBarrier {
 
   /** In the order of their read indexes, which is that of their confirmation. */
   private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+
+  private final Map<Executor, SharedReadRound> roundsByThread = new ConcurrentHashMap<>();
 
   private boolean isClosed;
 
@@ -50,6 +55,14 @@ final class ReadBarrier {
             listener.onBarrier(false);
           }
         });
+  }
+
+  /** Returns the round that the connections on the only thread of {@code executor} share. */
+  SharedReadRound getSharedRound(Executor executor) {
+    SharedReadRound round = roundsByThread.get(executor);
+    return round != null
+        ? round
+        : roundsByThread.computeIfAbsent(executor, _ -> new SharedReadRound(this, executor));
   }
 
   /** Releases the reads whose index has been applied; after {@link #close}, all of them. */

@@ -140,7 +140,7 @@ final class ReadLane {
     WriteJob.Listener onResult =
         (_, result) -> {
           switch (result) {
-            case COMMITTED -> awaitBarrier(session, batch);
+            case COMMITTED -> connectionExecutor.execute(() -> awaitBarrier(session, batch));
             case OVERLOADED -> post(() -> batch.state = ReadBatch.State.OVERLOADED);
             case NOT_LEADER, UNKNOWN -> post(() -> batch.state = ReadBatch.State.REJECTED);
           }
@@ -151,8 +151,11 @@ final class ReadLane {
   private void awaitBarrier(ActiveSession session, ReadBatch batch) {
     session
         .barrier()
-        .await(isPassed ->
-            post(() -> batch.state = isPassed ? ReadBatch.State.READY : ReadBatch.State.REJECTED));
+        .getSharedRound(connectionExecutor)
+        .join(isPassed -> {
+          batch.state = isPassed ? ReadBatch.State.READY : ReadBatch.State.REJECTED;
+          onProgress.run();
+        });
   }
 
   private void failBatch(WriteResult result) {

@@ -31,6 +31,8 @@ public final class RespEncoder {
 
   static void writeBulk(ByteBuf out, char type, byte[] bytes, int offset, int length) {
     writeHeader(out, type, length);
+    // Growing again for the terminator would copy a large value a second time.
+    out.ensureWritable(length + 2);
     out.writeBytes(bytes, offset, length);
     out.writeShort(CRLF);
   }

@@ -28,7 +28,7 @@ final class ReplyWriter {
   private long queuedRequestBytes;
   private long unsentBytes;
   private long encodedBytes;
-  private boolean needsFlush;
+  private long unflushedBytes;
 
   /** {@code onSent} runs when the socket has taken a chunk, possibly within {@link #flush}. */
   ReplyWriter(Channel channel, MemoryBudget memoryBudget, Runnable onSent) {
@@ -104,8 +104,8 @@ final class ReplyWriter {
   /** Gives all encoded replies to the socket, with one system call if it has room. */
   void flush() {
     writeOpenChunk();
-    if (needsFlush) {
-      needsFlush = false;
+    if (unflushedBytes > 0) {
+      unflushedBytes = 0;
       channel.flush();
     }
   }
@@ -133,11 +133,11 @@ final class ReplyWriter {
     }
     openChunk = null;
     int capacity = chunk.capacity();
-    nextChunkCapacity =
-        Math.clamp(2L * chunk.readableBytes(), MIN_CHUNK_CAPACITY, MAX_CHUNK_CAPACITY);
+    unflushedBytes += chunk.readableBytes();
+    // Sized by the whole batch: its short last chunk says little about the next batch.
+    nextChunkCapacity = Math.clamp(2 * unflushedBytes, MIN_CHUNK_CAPACITY, MAX_CHUNK_CAPACITY);
     encodedBytes += chunk.readableBytes();
     unsentBytes += capacity;
-    needsFlush = true;
     channel
         .write(chunk)
         .addListener(_ -> {
