@@ -31,4 +31,9 @@ public record Timing(
           Duration.ofSeconds(3).toNanos(),
           Duration.ofMinutes(5).toNanos(),
           Duration.ofSeconds(10).toNanos());
+
+  public Timing withAbsenceTimeout(long timeout) {
+    return new Timing(
+        heartbeatInterval, electionTimeout, hedgeDelay, storageTimeout, witnessDelay, timeout, warmUpTime);
+  }
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.consensus.recovery;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -27,6 +29,7 @@ final class Evidence {
   private final PeerTable.PeerReport own;
   private final List<PeerTable.PeerReport> all = new ArrayList<>();
   private final List<PeerTable.PeerReport> valid = new ArrayList<>();
+private final Map<MemberName, Optional<PeerTable.PeerReport>> reporters = new HashMap<>();
 
   Evidence(
       History history,
@@ -92,15 +95,17 @@ final class Evidence {
 
   /** Returns the process that M names for {@code seat}: the coordinator, else the best one. */
   PeerTable.@Nullable PeerReport findReporter(Seat seat) {
-    return valid.stream()
+    return reporters.computeIfAbsent(seat.name(), _ -> chooseReporter(seat)).orElse(null);
+  }
+
+  private Optional<PeerTable.PeerReport> chooseReporter(Seat seat) { return valid.stream()
         .filter(other -> other.name().equals(seat.name()))
         .max(
             Comparator.comparing((PeerTable.PeerReport other) -> other.equals(own))
                 .thenComparing(other -> other.report().has(Report.Flag.PROVEN))
                 .thenComparing(other -> isMatching(seat, other.report()))
                 .thenComparing(other -> other.report().volumeUse() == VolumeUse.OWN)
-                .thenComparing(other -> other.report().lastPosition()))
-        .orElse(null);
+                .thenComparing(other -> other.report().lastPosition()));
   }
 
   boolean isHeard(Seat seat) {
@@ -123,6 +128,7 @@ final class Evidence {
    * majority, so that a withdrawn declaration cannot come back on rolled-back volumes.
    */
   boolean isDeclaredLost(Seat seat) {
+ if (isHeard(seat)) { return false; }
     int holderCount =
         getMembership()
             .countSeats(holder -> {
@@ -132,7 +138,7 @@ final class Evidence {
                   && reporter.report().declarations().stream()
                       .anyMatch(declaration -> declaration.appliesTo(seat));
             });
-    return !isHeard(seat) && holderCount >= Quorum.getDataMajority(getMembership());
+    return holderCount >= Quorum.getDataMajority(getMembership());
   }
 
   /** Returns the data members that may hold an acknowledged write and are not accounted for. */

@@ -1,5 +1,7 @@
 package io.rejoindb.simulation.cli;
 
+import io.rejoindb.simulation.experiment.ColdRestart;
+import io.rejoindb.simulation.experiment.AvailabilityEstimate;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.run.RunResult;
@@ -85,6 +87,22 @@ public final class SimulateCommand implements Callable<Integer> {
       @Option(names = "--messages", description = "Also trace every message and request.")
           boolean messages) {
     return printResult(scenario.run(seed, createTraceOutput(messages), Checkers.Scope.ALL));
+  }
+
+  @Command(
+      name = "availability",
+      mixinStandardHelpOptions = true,
+      description = "Estimates a group's yearly unavailability with 0, 1 and 2 witnesses.")
+  void estimateAvailability() {
+    getOutput().println(AvailabilityEstimate.formatTable());
+  }
+
+  @Command(
+      name = "cold-restart",
+      mixinStandardHelpOptions = true,
+      description = "Restarts 400 groups in random order, and counts the terms that they use.")
+  void measureColdRestart() {
+    getOutput().println(ColdRestart.formatTable());
   }
 
   private int printResult(RunResult result) {

@@ -72,7 +72,7 @@ public final class FaultInjector implements Observer {
     group.environment().loop().runFor(context.drawDuration());
     group.environment().trace().recordDecision("fault", () -> "faults stop");
     context.deactivate();
-    operatorFaults.startCandidates();
+    operatorFaults.startAwaitedMembers();
     supervisor.removeLockWaiters();
     group.cluster().getNetwork().setQuality(LinkQuality.RELIABLE);
   }

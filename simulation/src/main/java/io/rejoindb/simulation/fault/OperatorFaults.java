@@ -14,7 +14,8 @@ import java.util.List;
 /** An operator's commands, given with good or bad cause. */
 final class OperatorFaults implements CommittedLog.Listener {
   private static final long REQUEST_INTERVAL = 150 * MILLISECOND;
-  private static final int MAX_REQUEST_COUNT = 20;
+  private static final long STATUS_INTERVAL = 1_500 * MILLISECOND;
+private static final int MAX_REQUEST_COUNT = 20;
 
   private final FaultContext context;
   private final Supervisor supervisor;
@@ -79,12 +80,30 @@ final class OperatorFaults implements CommittedLog.Listener {
     }
   }
 
-  /** Starts both members of each replacement, since an uncommitted entry may name either. */
-  void startCandidates() {
-    candidates.forEach(supervisor::ensureRunning);
+  /** From now on, starts a member that a replica names for long, if only in an uncommitted entry. */
+  void startAwaitedMembers() {
+    if (!candidates.isEmpty()) {
+      group
+          .environment()
+          .loop()
+          .schedule(
+              STATUS_INTERVAL,
+              () -> {
+                candidates.stream().filter(this::isNamedByReplica).forEach(supervisor::ensureRunning);
+                startAwaitedMembers();
+              });
+    }
   }
 
-  /** The scheduler runs the members that the committed membership names. */
+  private boolean isNamedByReplica(Member member) {
+    return group.cluster().listServingCores().isEmpty()
+        && group.scheduler().listDataMembers().stream()
+            .map(group.scheduler()::findResponsiveCore)
+            .map(core -> core == null ? null : core.getStatus().membership())
+            .anyMatch(entry -> entry != null && entry.membership().findSeat(member.name()) != null);
+  }
+
+/** The scheduler runs the members that the committed membership names. */
   @Override
   public void onMembershipCommitted(CommittedLog.Change change) {
     for (Member candidate : candidates) {

@@ -117,15 +117,17 @@ final class Supervisor implements Observer {
     if (intact != null && !faultBound.isDamaged(member) && isOwnOrEmpty(intact, member)) {
       return intact;
     }
-    if (isUsable(last, member)) {
-      return last;
+    boolean lastUsable = isUsable(last, member);
+    // The scheduler may discard a clone, and go back to the original.
+    if (intact != null
+        && isUsable(intact, member)
+        && context.getRandom().drawChance(lastUsable ? 0.3 : 0.7)) {
+      return intact;
     }
-    return intact != null && isUsable(intact, member) && context.getRandom().drawChance(0.7)
-        ? intact
-        : cluster.createVolume();
+    return lastUsable ? last : cluster.createVolume();
   }
 
-  private static boolean isOwnOrEmpty(SimulatedVolume volume, Member member) {
+private static boolean isOwnOrEmpty(SimulatedVolume volume, Member member) {
     return volume.getOwner() == null || member.equals(volume.getOwner());
   }
 

@@ -50,7 +50,7 @@ record RunPlan(
         HostSettings.createStorageOptions(
             random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20))),
         random.drawLogUniform(2 * MILLISECOND, 200 * MILLISECOND),
-        random.drawLogUniform(200 * MICROSECOND, 20 * MILLISECOND),
+        random.drawLogUniform(200 * MICROSECOND, (random.drawChance(0.1) ? 200 : 20) * MILLISECOND),
         random.drawElement(List.of(0.0, 0.1, 0.7)),
         random.drawChance(0.05),
         random.drawElement(List.of(0.0, 0.5, 1.0, 1.0)));

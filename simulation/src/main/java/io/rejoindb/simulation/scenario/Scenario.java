@@ -39,17 +39,9 @@ public enum Scenario {
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The production timeouts, except that a silent member becomes absent after two seconds. */
-  private static final Timing TIMING =
-      new Timing(
-          Timing.DEFAULT.heartbeatInterval(),
-          Timing.DEFAULT.electionTimeout(),
-          Timing.DEFAULT.hedgeDelay(),
-          Timing.DEFAULT.storageTimeout(),
-          Timing.DEFAULT.witnessDelay(),
-          2 * SECOND,
-          Timing.DEFAULT.warmUpTime());
+  private static final Timing TIMING = Timing.DEFAULT.withAbsenceTimeout(2 * SECOND);
 
-  static final HostSettings SETTINGS =
+static final HostSettings SETTINGS =
       new HostSettings(
           TIMING,
           HostSettings.createStorageOptions(4_096),
@@ -75,7 +67,8 @@ public enum Scenario {
         seed,
         environment,
         () -> {
-          script.createGroup();
+          script.createGroup("A");
+ script.requireCompaction(); // So that a restarted store knows a committed membership.
           environment.trace().recordDecision("script", () -> this + " begins");
           steps.accept(script);
           environment.trace().recordDecision("script", () -> "everything heals");

@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
  * The steps that scenarios are written in. A string such as {@code "ABW"} names members, and stands
  * for their latest processes. A {@code require} step fails the run if its condition does not hold.
  */
-final class Script {
+public final class Script {
   /** Long enough for an election, a recovery with a witness, or a member to become absent. */
   private static final long STEP_TIMEOUT = 10 * SECOND;
 
@@ -43,7 +43,7 @@ final class Script {
   private final Group group;
   private final EventLoop loop;
 
-  Script(Group group) {
+  public Script(Group group) {
     this.group = group;
     this.loop = group.environment().loop();
   }
@@ -52,17 +52,15 @@ final class Script {
     return group;
   }
 
-  /** Creates the group with A as its leader, and writes until every store has been flushed. */
-  void createGroup() {
+  public void createGroup(String leaderName) {
     group.scheduler().startAll();
     new InitCommand(group.environment(), group.scheduler(), 0).start();
     new Convergence(group).requireConvergence(STEP_TIMEOUT);
-    transferLeadership("A");
-    requireCompaction();
+    transferLeadership(leaderName);
   }
 
   /** Heals everything, restarts whoever is down, and requires all voters to return. */
-  void requireConvergence() {
+  public void requireConvergence() {
     heal();
     for (Member member : group.scheduler().listMembers()) {
       if (!group.scheduler().getProcess(member).isRunning()) {
@@ -72,16 +70,16 @@ final class Script {
     new Convergence(group).requireConvergence(STEP_TIMEOUT);
   }
 
-  List<ReplicaProcess> listProcesses(String names) {
+  public List<ReplicaProcess> listProcesses(String names) {
     return listMembers(names).stream().map(group.scheduler()::getProcess).toList();
   }
 
-  void cutPower(String names) {
+  public void cutPower(String names) {
     listProcesses(names).forEach(process -> process.crash(ExitCause.POWER_LOSS));
   }
 
   /** Starts each member on the volume of its last process. */
-  void restart(String names) {
+  public void restart(String names) {
     listProcesses(names).forEach(process -> start(process.getMember(), process.getVolume()));
   }
 
@@ -121,7 +119,7 @@ final class Script {
     group.cluster().getNetwork().partition(side.stream().map(ReplicaProcess::getAddress).toList());
   }
 
-  void partition(String names) {
+  public void partition(String names) {
     partition(listProcesses(names));
   }
 
@@ -148,20 +146,23 @@ final class Script {
             && !append.entries().isEmpty());
   }
 
-  void heal() {
+  public void heal() {
     group.cluster().getNetwork().healLinks();
     group.cluster().getNetwork().clearDropFilters();
   }
 
-  void transferLeadership(String name) {
+  public void transferLeadership(String name) {
     ReplicaProcess target = listProcesses(name).getFirst();
-    group.operator().transferLeadership(target.getMember());
-    require(name + " serves", () -> isServing(target));
+    long deadline = loop.getTime() + STEP_TIMEOUT;
+    do {
+      check(name + " comes to serve", loop.getTime() < deadline);
+      group.operator().transferLeadership(target.getMember());
+    } while (!loop.runUntil(() -> isServing(target), SECOND));
     loop.runFor(SETTLING_TIME);
   }
 
   /** Sends a write to every core that serves. */
-  List<ClientRequest> submitWrites() {
+  public List<ClientRequest> submitWrites() {
     List<ClientRequest> writes = new ArrayList<>();
     for (CoreHost core : group.cluster().listServingCores()) {
       if (!core.isPaused()) {
@@ -188,7 +189,7 @@ final class Script {
     return false;
   }
 
-  void requireWrite() {
+  public void requireWrite() {
     check("a write is acknowledged", tryWrite());
   }
 

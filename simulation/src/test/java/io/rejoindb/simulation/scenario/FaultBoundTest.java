@@ -28,7 +28,7 @@ class FaultBoundTest {
 
   @BeforeEach
   void createGroup() {
-    script.createGroup();
+    script.createGroup("A");
   }
 
   @Test

@@ -1,0 +1,2 @@
+/** Measurements of the real core under the production timeouts. */
+package io.rejoindb.simulation.experiment;
