@@ -34,6 +34,12 @@ public record Timing(
 
   public Timing withAbsenceTimeout(long timeout) {
     return new Timing(
-        heartbeatInterval, electionTimeout, hedgeDelay, storageTimeout, witnessDelay, timeout, warmUpTime);
+        heartbeatInterval,
+        electionTimeout,
+        hedgeDelay,
+        storageTimeout,
+        witnessDelay,
+        timeout,
+        warmUpTime);
   }
 }

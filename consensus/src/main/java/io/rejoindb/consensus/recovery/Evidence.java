@@ -1,7 +1,5 @@
 package io.rejoindb.consensus.recovery;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -14,7 +12,9 @@ import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.PeerTable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ final class Evidence {
   private final PeerTable.PeerReport own;
   private final List<PeerTable.PeerReport> all = new ArrayList<>();
   private final List<PeerTable.PeerReport> valid = new ArrayList<>();
-private final Map<MemberName, Optional<PeerTable.PeerReport>> reporters = new HashMap<>();
+  private final Map<MemberName, Optional<PeerTable.PeerReport>> reporters = new HashMap<>();
 
   Evidence(
       History history,
@@ -98,7 +98,8 @@ private final Map<MemberName, Optional<PeerTable.PeerReport>> reporters = new Ha
     return reporters.computeIfAbsent(seat.name(), _ -> chooseReporter(seat)).orElse(null);
   }
 
-  private Optional<PeerTable.PeerReport> chooseReporter(Seat seat) { return valid.stream()
+  private Optional<PeerTable.PeerReport> chooseReporter(Seat seat) {
+    return valid.stream()
         .filter(other -> other.name().equals(seat.name()))
         .max(
             Comparator.comparing((PeerTable.PeerReport other) -> other.equals(own))
@@ -128,7 +129,9 @@ private final Map<MemberName, Optional<PeerTable.PeerReport>> reporters = new Ha
    * majority, so that a withdrawn declaration cannot come back on rolled-back volumes.
    */
   boolean isDeclaredLost(Seat seat) {
- if (isHeard(seat)) { return false; }
+    if (isHeard(seat)) {
+      return false;
+    }
     int holderCount =
         getMembership()
             .countSeats(holder -> {

@@ -1,7 +1,7 @@
 package io.rejoindb.simulation.cli;
 
-import io.rejoindb.simulation.experiment.ColdRestart;
 import io.rejoindb.simulation.experiment.AvailabilityEstimate;
+import io.rejoindb.simulation.experiment.ColdRestart;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.run.RunResult;

@@ -34,7 +34,8 @@ public final class AvailabilityEstimate {
         new StringBuilder(
             """
             | Seconds per group and year | Plain Raft | No witness | One witness | Two witnesses |
-            | --- | --- | --- | --- | --- |""");
+            | --- | --- | --- | --- | --- |\
+            """);
     rows.forEach((category, row) -> table.append(formatRow(category.toString(), row)));
     return table.append(formatRow("TOTAL", totals)).toString();
   }

@@ -34,7 +34,8 @@ public final class ColdRestart {
             """
             | Witnesses | Starts within | Disk latency up to | Terms, mean | Terms, max \
             | Serving after last start, median | max |
-            | --- | --- | --- | --- | --- | --- | --- |""");
+            | --- | --- | --- | --- | --- | --- | --- |\
+            """);
     for (int witnessCount = 0; witnessCount <= 1; witnessCount++) {
       for (long startSpread : List.of(SECOND / 10, 10 * SECOND)) {
         for (long maxDiskLatency : List.of(2 * MILLISECOND, 200 * MILLISECOND)) {
@@ -70,7 +71,8 @@ public final class ColdRestart {
 
   private static Result restartGroup(Conditions conditions, long seed) {
     HealthyGroup healthy =
-        HealthyGroup.create(seed, conditions.witnessCount, Timing.DEFAULT, conditions.maxDiskLatency);
+        HealthyGroup.create(
+            seed, conditions.witnessCount, Timing.DEFAULT, conditions.maxDiskLatency);
     Cluster cluster = healthy.group().cluster();
     EventLoop loop = cluster.getEnvironment().loop();
     long previousTerm = getServingTerm(cluster);

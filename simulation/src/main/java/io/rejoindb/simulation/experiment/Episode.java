@@ -96,7 +96,10 @@ record Episode(Category category, double yearlyRate, List<Phase> phases) {
                   new Phase(first::begin, ABSENCE_SECONDS, first.countDataMembers(), early),
                   new Phase(second::begin, jointSeconds, jointDownCount, true),
                   new Phase(
-                      endsFirst::end, endsLast.kind().meanSeconds, endsLast.countDataMembers(), true),
+                      endsFirst::end,
+                      endsLast.kind().meanSeconds,
+                      endsLast.countDataMembers(),
+                      true),
                   new Phase(endsLast::end, FINAL_SECONDS, 0, true))));
     }
   }

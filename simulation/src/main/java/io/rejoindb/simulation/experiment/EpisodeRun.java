@@ -37,7 +37,10 @@ final class EpisodeRun {
   private EpisodeRun(long seed, int witnessCount) {
     healthy =
         HealthyGroup.create(
-            seed, witnessCount, Timing.DEFAULT.withAbsenceTimeout(ABSENCE_TIMEOUT), 2 * MILLISECOND);
+            seed,
+            witnessCount,
+            Timing.DEFAULT.withAbsenceTimeout(ABSENCE_TIMEOUT),
+            2 * MILLISECOND);
     loop = healthy.group().environment().loop();
   }
 

@@ -1,6 +1,5 @@
 package io.rejoindb.simulation.experiment;
 
-import java.util.List;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.model.Timing;
@@ -10,6 +9,7 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.scenario.Script;
+import java.util.List;
 
 /** A serving group of five with all checkers on, and the script that drives it. */
 record HealthyGroup(Group group, Script script) {
@@ -45,7 +45,8 @@ record HealthyGroup(Group group, Script script) {
             settings,
             Checkers.Scope.ALL);
     Script script = new Script(group);
-    script.createGroup(Character.toString(DATA_NAMES.charAt(Math.floorMod(seed, DATA_MEMBER_COUNT))));
+    script.createGroup(
+        Character.toString(DATA_NAMES.charAt(Math.floorMod(seed, DATA_MEMBER_COUNT))));
     return new HealthyGroup(group, script);
   }
 }

@@ -29,7 +29,9 @@ record Incident(Kind kind, String names) {
     }
   }
 
-  /** The first witness shares the zone that has one data member; the second has a site to itself. */
+  /**
+   * The first witness shares the zone that has one data member; the second has a site to itself.
+   */
   private static final List<String> ZONES = List.of("AB", "DE", "CW", "X");
 
   static List<Incident> listAll(int witnessCount) {

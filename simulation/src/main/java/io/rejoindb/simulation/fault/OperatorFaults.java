@@ -15,7 +15,7 @@ import java.util.List;
 final class OperatorFaults implements CommittedLog.Listener {
   private static final long REQUEST_INTERVAL = 150 * MILLISECOND;
   private static final long STATUS_INTERVAL = 1_500 * MILLISECOND;
-private static final int MAX_REQUEST_COUNT = 20;
+  private static final int MAX_REQUEST_COUNT = 20;
 
   private final FaultContext context;
   private final Supervisor supervisor;
@@ -80,7 +80,9 @@ private static final int MAX_REQUEST_COUNT = 20;
     }
   }
 
-  /** From now on, starts a member that a replica names for long, if only in an uncommitted entry. */
+  /**
+   * From now on, starts a member that a replica names for long, if only in an uncommitted entry.
+   */
   void startAwaitedMembers() {
     if (!candidates.isEmpty()) {
       group
@@ -89,7 +91,9 @@ private static final int MAX_REQUEST_COUNT = 20;
           .schedule(
               STATUS_INTERVAL,
               () -> {
-                candidates.stream().filter(this::isNamedByReplica).forEach(supervisor::ensureRunning);
+                candidates.stream()
+                    .filter(this::isNamedByReplica)
+                    .forEach(supervisor::ensureRunning);
                 startAwaitedMembers();
               });
     }
@@ -103,7 +107,7 @@ private static final int MAX_REQUEST_COUNT = 20;
             .anyMatch(entry -> entry != null && entry.membership().findSeat(member.name()) != null);
   }
 
-/** The scheduler runs the members that the committed membership names. */
+  /** The scheduler runs the members that the committed membership names. */
   @Override
   public void onMembershipCommitted(CommittedLog.Change change) {
     for (Member candidate : candidates) {

@@ -127,7 +127,7 @@ final class Supervisor implements Observer {
     return lastUsable ? last : cluster.createVolume();
   }
 
-private static boolean isOwnOrEmpty(SimulatedVolume volume, Member member) {
+  private static boolean isOwnOrEmpty(SimulatedVolume volume, Member member) {
     return volume.getOwner() == null || member.equals(volume.getOwner());
   }
 

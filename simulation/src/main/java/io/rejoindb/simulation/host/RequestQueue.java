@@ -47,12 +47,17 @@ final class RequestQueue {
   private void scheduleNext(long delay) {
     if (!scheduled && !requests.isEmpty() && !core.isClosed()) {
       scheduled = true;
-      core.getProcess().schedule(delay, this::runScheduled);
+      int batchSize = requests.size();
+      core.getProcess().schedule(delay, () -> runBatch(batchSize));
     }
   }
 
-  private void runScheduled() {
-    boolean completed = !core.getProcess().isDiskHung() && runFirst();
+  /** The requests that were waiting when the thread became free share a latency: group commit. */
+  private void runBatch(int batchSize) {
+    boolean completed = !core.getProcess().isDiskHung();
+    for (int i = 0; i < batchSize && completed && !requests.isEmpty(); i++) {
+      completed = runFirst();
+    }
     scheduled = false;
     scheduleNext(completed ? drawLatency() : HostSettings.RETRY_INTERVAL);
   }

@@ -41,7 +41,7 @@ public enum Scenario {
   /** The production timeouts, except that a silent member becomes absent after two seconds. */
   private static final Timing TIMING = Timing.DEFAULT.withAbsenceTimeout(2 * SECOND);
 
-static final HostSettings SETTINGS =
+  static final HostSettings SETTINGS =
       new HostSettings(
           TIMING,
           HostSettings.createStorageOptions(4_096),
@@ -68,7 +68,7 @@ static final HostSettings SETTINGS =
         environment,
         () -> {
           script.createGroup("A");
- script.requireCompaction(); // So that a restarted store knows a committed membership.
+          script.requireCompaction(); // So that a restarted store knows a committed membership.
           environment.trace().recordDecision("script", () -> this + " begins");
           steps.accept(script);
           environment.trace().recordDecision("script", () -> "everything heals");
