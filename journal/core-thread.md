@@ -28,17 +28,20 @@ read outside a batch costs a confirmation round with three followers.
 
 ## Failover
 
-The leader was killed with SIGKILL four times, without load, with volumes on tmpfs and a load
-average of about 90.
+The leader was killed with SIGKILL four times in each of two runs, with volumes on tmpfs. In the
+second run a probe sent a write to every survivor as soon as the leader's socket closed.
 
-| Step | ms |
-| --- | --- |
-| From the signal until the kernel has closed the leader's sockets | 36 to 74 |
-| From then until a follower has won its pre-vote | 23 to 41 |
-| The election | 16 to 35 |
+| Step, ms | No traffic, load average 90 | 150 writes/s and 625 reads/s, load average 50 |
+| --- | --- | --- |
+| From the signal until the kernel has closed the leader's sockets | 36 to 74 | 23 to 35 |
+| Until a follower has won its pre-vote | 23 to 41 | 17 to 27 |
+| The election | 16 to 35 | 6 to 14 |
+| Until the probe's write is acknowledged | | 34 to 42 |
+| In all | | 83 to 118 |
 
-The first step is the largest, and passes before any peer can know. The guess for the
-others was class loading on a path that runs for the first time; a trace of the new leader showed no
-class loaded for the election, since the AOT cache holds them. They were not measured on a quiet
-machine. Under load on the same busy machine, `bench --scenario leader-kill` reported a longest write
-stall of 669 ms, against a target of 100 ms, in a run whose median write took 26 ms.
+The first step passes before any peer can know. The guess for the others was class loading on a path
+that runs for the first time, but a trace of the new leader showed none for the election: the AOT
+cache holds those classes. In the second run, the slowest write of the load generator took 140 to
+203 ms per failure; the difference from the probe was not traced. `bench --scenario leader-kill`
+reported longest write stalls of 669 ms (on disk) and 510 ms (tmpfs) while the load average was
+between 28 and 75. The target is 100 ms. Nothing was measured on a quiet machine.
