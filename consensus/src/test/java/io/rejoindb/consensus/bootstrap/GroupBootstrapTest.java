@@ -68,6 +68,17 @@ class GroupBootstrapTest {
   }
 
   @Test
+  void waitsUntilAMajorityIsActive() {
+    Map<MemberName, Report> reports =
+        Map.of(MEMBERS.getFirst(), createIntactReport("A", createPosition(1, 1)));
+
+    assertThat(
+            GroupBootstrap.decideStep(
+                ACTIVATED, MEMBERS, List.of(), reports, new SplittableRandom(1)))
+        .isEqualTo(new Step.Wait(MEMBERS.subList(1, 3)));
+  }
+
+  @Test
   void neverReinstallsAnActivatedPlan() {
     assertThat(decideStep(ACTIVATED, name -> createPlannedReport(name, null)))
         .isInstanceOf(Step.Refuse.class);

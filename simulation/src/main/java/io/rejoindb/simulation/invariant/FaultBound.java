@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A member is damaged from the moment a process under its name is given anything but its intact
  * volume, or it is declared lost. It is repaired when no process of it runs that was never
  * admitted, or that a recovery replaced without preparing it, and an entry proposed after that has
- * committed with the member as a voter. From then on the voter's volume is the intact one.
+ * committed with the member as a voter. From then on the voter's volume is the intact one. A member
+ * that was declared lost is repaired only under a later generation.
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
  * recovery appends its membership while a majority is damaged.
@@ -40,6 +41,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   private final int dataSeatCount;
   private final List<SeatDamage> seats;
   private final Map<HistoryId, LogPosition> lastProposed = new HashMap<>();
+  private boolean excessTolerated;
 
   FaultBound(
       Trace trace,
@@ -84,6 +86,13 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       }
     }
     return exposedCount <= dataSeatCount / 2;
+  }
+
+  /**
+   * Keeps the run going after a recovery beyond the bound, to test the defences that apply there.
+   */
+  public void tolerateExcess() {
+    excessTolerated = true;
   }
 
   public void recordDeclaration(Member member, LossDeclaration declaration) {
@@ -143,7 +152,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     boolean forced =
         history != null && history.epoch() > 0 && !committedLog.hasCommitted(history.id());
     int damagedCount = countDamaged(countedSeatCount);
-    if (!forced && damagedCount > dataSeatCount / 2) {
+    if (!forced && !excessTolerated && damagedCount > dataSeatCount / 2) {
       throw new BeyondFaultBound(coordinator + " recovers with " + damagedCount + " damaged");
     }
   }

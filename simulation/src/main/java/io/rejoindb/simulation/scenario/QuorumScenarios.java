@@ -61,6 +61,22 @@ final class QuorumScenarios {
     requireRejection(script, script.submitRead(originals.getFirst()));
   }
 
+  /** Beyond the bound: clones replace A, B and C, which then wake together and get a read. */
+  static void wakeThreeZombies(Script script) {
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    List<ReplicaProcess> zombies = script.listProcesses("ABC");
+    script.dropMessagesAcross(zombies);
+    zombies.forEach(ReplicaProcess::pause);
+    script.startOn(script.copyVolumes("ABC"));
+    script.requireWrite();
+    zombies.forEach(ReplicaProcess::resume);
+    ClientRequest read = script.submitRead(zombies.getFirst());
+    // The zombies reach one another at once, and their peers only after a while.
+    script.settle();
+    script.heal();
+    requireRejection(script, read);
+  }
+
   private static void requireRejection(Script script, ClientRequest read) {
     script.require(
         "the read is rejected", () -> read.getOutcome() == ClientRequest.Outcome.READ_REJECTED);

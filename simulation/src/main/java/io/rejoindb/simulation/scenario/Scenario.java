@@ -33,8 +33,10 @@ public enum Scenario {
   LOSE_POWER_BEFORE_FSYNC(3, 0, QuorumScenarios::losePowerBeforeFsync),
   READ_FROM_DEPOSED_LEADER(5, 0, QuorumScenarios::readFromDeposedLeader),
   READ_FROM_THREE_WITHOUT_WITNESS(5, 1, QuorumScenarios::readFromThreeWithoutWitness),
+  WAKE_THREE_ZOMBIES(5, 0, QuorumScenarios::wakeThreeZombies),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
   LOSE_MEMBER_BESIDE_PLACEHOLDER(5, 1, WitnessScenarios::loseMemberBesidePlaceholder),
+  WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER(3, 1, WitnessScenarios::wipeWitnessAndVoterBesideLearner),
   LOSE_WITNESS_IN_POWER_CUT(5, 1, WitnessScenarios::loseWitnessInPowerCut),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 

@@ -28,8 +28,23 @@ final class WitnessScenarios {
     script.requireWrite();
   }
 
-  /** After a power cut the witness never returns. */
+  /** In a group of three, C is a learner, and B and the witness come back empty. */
+  static void wipeWitnessAndVoterBesideLearner(Script script) {
+    script.dropEntriesTo("C");
+    script.cutPower("C");
+    script.restart("C");
+    script.requireRole("C", Role.LEARNER);
+    script.cutPower("ABCW");
+    script.heal();
+    script.restart("AC");
+    script.startEmpty("BW");
+    script.requireWrite();
+  }
+
+  /** D and E are absent, so the witness is one of only four voters. It never returns from a cut. */
   static void loseWitnessInPowerCut(Script script) {
+    script.cutPower("DE");
+    script.requireRole("DE", Role.ABSENT);
     script.cutPower("ABCDEW");
     script.restart("ABCDE");
     script.requireWrite();

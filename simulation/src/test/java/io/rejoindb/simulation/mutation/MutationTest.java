@@ -50,6 +50,21 @@ class MutationTest {
     assertRandomFaultsBreak(mutation.patches, invariant);
   }
 
+  /** Each refinement of the witness's part in a recovery is needed for its scenario to end. */
+  @ParameterizedTest
+  @CsvSource({
+    "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat)",
+    "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size()",
+    "LOSE_WITNESS_IN_POWER_CUT, consensus.recovery.RecoveryMembership, || (seat.isWitness() && evidence.listMissingMembers().isEmpty())",
+  })
+  void groupStaysDownWithoutRefinement(String scenario, String className, String removedText)
+      throws Exception {
+    var runner =
+        MutantLoader.loadRunner(List.of(new Patch(className, removedText, "")), classDirectory);
+
+    assertThat(runner.apply(scenario, 0L)).isEqualTo("Script");
+  }
+
   @Test
   void wrongNotAppliedOutcomeIsDetected() throws Exception {
     assertRandomFaultsBreak(

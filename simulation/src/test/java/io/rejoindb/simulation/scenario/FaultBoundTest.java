@@ -11,6 +11,7 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.BeyondFaultBound;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,29 @@ class FaultBoundTest {
     script.restart("DE");
 
     assertThatThrownBy(script::requireWrite).isInstanceOf(BeyondFaultBound.class);
+  }
+
+  /** This is why a commit with the declared generation as a voter does not repair the member. */
+  @Test
+  void declarationOfLiveVoterCountsAsDamage() {
+    Member declared = group.scheduler().listMembers().getLast();
+    script.dropMessages((sender, recipient, _) ->
+        (sender.name().value() + recipient.name()).matches("E[BCD]|[BCD]E"));
+    group.environment().loop().runFor(3 * EventLoop.SECOND);
+    group.operator().declareLost(declared, member -> !member.toString().equals("A"));
+    script.requireWrite();
+    script.settle();
+    assertThat(listDamagedNames()).containsExactly("E");
+
+    var backups = script.copyVolumes("AB");
+    script.cutPower("CD");
+    script.requireWrite();
+    script.cutPower("ABE");
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(backups);
+    script.restart("CD");
+
+    assertThatThrownBy(script::requireWrite).hasMessageStartingWith("AcknowledgedWritesSurvive");
   }
 
   private List<String> listDamagedNames() {
