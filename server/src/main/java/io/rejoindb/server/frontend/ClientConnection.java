@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.rejoindb.records.RecordPipeline;
 import io.rejoindb.resp.Reply;
@@ -37,6 +38,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private long receivedBytes;
   private long lastProgressNanos = System.nanoTime();
   private boolean hasReceivedCommand;
+  private boolean hasInputEnded;
   private boolean isAdvancing;
   private boolean isAdvanceRequested;
   private boolean isMoving;
@@ -86,6 +88,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelReadComplete(ChannelHandlerContext handlerContext) {
     advance();
+  }
+
+  /** A client that has shut down its output, as {@code nc} does, still gets its replies. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      advance();
+    }
   }
 
   @Override
@@ -185,7 +196,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
           .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
     }
     flowControl.applyLimits();
-    if (client.isQuitting && writer.isIdle()) {
+    boolean isFinishing = client.isQuitting || (hasInputEnded && !reader.hasInput());
+    if (isFinishing && writer.isIdle()) {
       channel.close();
     } else if (shouldMove() && writer.isIdle() && router.isIdle()) {
       moveToLoop(context.loops().chooseLoop(client.id));

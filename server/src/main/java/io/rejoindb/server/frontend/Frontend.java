@@ -99,6 +99,7 @@ public final class Frontend {
         Channels.createServerBootstrap()
             .group(coreLoop)
             .childOption(ChannelOption.AUTO_READ, false)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {

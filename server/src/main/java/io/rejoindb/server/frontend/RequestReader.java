@@ -17,10 +17,14 @@ final class RequestReader {
   private static final Reply OVERLOAD_ERROR =
       Reply.error("NOTAPPLIED overload: no memory is left for a request of this size; retry later");
 
+  private static final int MAX_ANONYMOUS_COMMAND_COUNT = 100;
+
   private final ClientState client;
   private final CommandInterpreter interpreter;
   private final RequestDecoder decoder = new RequestDecoder(RequestLimits.UNAUTHENTICATED);
   private final ArrayDeque<ByteBuf> input = new ArrayDeque<>(2);
+
+  private int anonymousCommandCount;
 
   RequestReader(ClientState client) {
     this.client = client;
@@ -69,6 +73,8 @@ final class RequestReader {
       client.isQuitting = true;
       exchange = Exchange.ofReply(Reply.error("ERR " + e.getMessage()));
     }
+    anonymousCommandCount = client.role == null ? anonymousCommandCount + 1 : 0;
+    client.isQuitting |= anonymousCommandCount >= MAX_ANONYMOUS_COMMAND_COUNT;
     exchange.stampArrival(client.version, nowNanos, commandBytes);
     return exchange;
   }

@@ -110,6 +110,16 @@ class HandshakeTest extends FrontendTestBase {
   }
 
   @Test
+  void closesConnectionThatKeepsSendingWithoutAuthenticating() throws IOException {
+    startServer(FrontendFixture.LONG_TIMEOUTS, true);
+
+    client.sendRaw("PING\r\n".repeat(101));
+
+    assertThat(client.receive(100)).allMatch(reply -> reply.startsWith("-NOAUTH"));
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
   void refusesDataCommandsForAnotherClusterOrGroup() throws IOException {
     startLeader();
     String clusterId = server.config.getClusterId().toString();

@@ -112,6 +112,31 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
+  void answersEveryRequestSentBeforeClientShutDownItsOutput() throws IOException {
+    startLeader();
+
+    client.send(Collections.nCopies(10_000, "INCR b").toArray(String[]::new));
+    client.shutdownOutput();
+
+    assertThat(client.receive(10_000).getLast()).isEqualTo("10000");
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void freesConnectionsThatCloseWhileTheyMoveOrWait() throws IOException {
+    startLeader();
+
+    for (int connectionIndex = 0; connectionIndex < 200; connectionIndex++) {
+      try (RespSocket socket = server.connect()) {
+        socket.send(Collections.nCopies(connectionIndex * 5, "INCR b").toArray(String[]::new));
+      }
+    }
+
+    await().until(() -> server.getCount(FrontendCounter.CONNECTIONS_ACCEPTED) == 201);
+    await().until(() -> server.frontend.getConnectionCount() == 1 && getReservedBytes(client) == 0);
+  }
+
+  @Test
   void ignoresBodyOfHttpRequest() throws IOException {
     startLeader();
 

@@ -55,6 +55,10 @@ final class RespSocket implements AutoCloseable {
     socket.getOutputStream().write(text.getBytes(UTF_8));
   }
 
+  void shutdownOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   String receive() throws IOException {
     return formatReply(receiveReply());
   }
