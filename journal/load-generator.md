@@ -37,3 +37,25 @@ own.
 | Leave the attempt in the history as unknown, and write a new value | Chosen: plain puts, and the history stays checkable. |
 
 Only the last was built.
+
+## The generator's own cost
+
+A closed loop sends each request from the client thread that received the previous answer, so the
+generator has no queue or thread of its own. Against an in-process map, one thread still reached only
+about 0.5 million checked 1 KiB reads per second. A JFR profile blamed `ThreadLocalRandom.current()` and
+the model's queue, which was misleading: changing only the collector's options changed the result.
+
+Millions of reads per second on one thread, each run listed. The 32-core VM had a load average of 24 to 63
+from other work, so only the order is meaningful.
+
+| JVM options | Runs | Pauses |
+| --- | --- | --- |
+| ZGC, 32 GiB maximum heap | 0.56, 0.75, 0.56 | |
+| G1 | 1.61, 1.16, 1.62 | 21 to 33 ms |
+| G1, huge pages, 5 ms pause target | 0.49, 0.87 | up to 402 ms |
+| ZGC, 1 GiB soft limit, pre-touched | 0.99, 1.48, 2.02 | |
+| ZGC, 1 GiB soft limit set at run time, alternating with no limit | 1.24, 0.76, 1.04 against 0.51, 0.72, 0.64 | |
+
+The likely cause is page faults: ZGC fills a large heap before it collects. G1's pauses would appear as
+the cluster's latency. Pre-touching would cost every `demo` and `check` a gigabyte, and a soft limit on
+the command line would also bind the checker. `bench` therefore sets the limit while load runs.

@@ -74,6 +74,7 @@ public record Benchmark(
 
   private CheckedLoad startLoad(CommandSender sender, ClusterLayout layout)
       throws IOException, InterruptedException {
+    SoftHeapLimit.applyForLoad();
     progress.accept(plan.load().preload() ? "Preloading and warming up" : "Warming up");
     return CheckedLoad.start(sender, layout, plan.load(), historyFile);
   }
@@ -107,6 +108,7 @@ public record Benchmark(
     Statistics statistics = load.finishWithoutCheck().statistics();
     List<Path> historyFiles = new ArrayList<>(bulkLoader.readBack(READ_BACK_RETRY_TIMEOUT));
     historyFiles.add(historyFile);
+    SoftHeapLimit.remove();
     // All these histories have this process's clock, so there is no skew.
     return new LoadReport(
         statistics,
