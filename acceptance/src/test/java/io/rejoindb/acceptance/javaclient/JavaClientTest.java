@@ -21,8 +21,10 @@ import io.rejoindb.client.StoredRecord;
 import io.rejoindb.client.Transaction;
 import io.rejoindb.client.TransactionResult;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.TlsFiles;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.transport.TestCertificates;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.load.ClusterClients;
@@ -125,6 +127,20 @@ class JavaClientTest {
         createBuilder(cluster).clusterId("00000000-0000-0000-0000-000000000001"), "WRONGCLUSTER");
   }
 
+  @Test
+  void tlsVerifiesTheCertificateAndTheHostName() throws Exception {
+    LocalCluster cluster =
+        clusters.create(Clusters.createLayout(1, 0), 0, Map.of("tls.enabled", true));
+    TestCertificates.writeFiles(cluster.getOptions().directory().resolve("tls"));
+    TlsFiles otherAuthority = TestCertificates.writeFiles(clusters.createDirectory());
+    clusters.start(cluster);
+    int port = cluster.getAllProcesses().getFirst().getAddress().port();
+
+    assertThat(clusters.connect(cluster).execute(Commands.increment("counter", 1))).isOne();
+    assertHandshakeFails(createBuilder(cluster).tls(otherAuthority.caFile()), "PKIX");
+    assertHandshakeFails(createBuilder(cluster).seeds("localhost:" + port), "localhost");
+  }
+
   private static void checkStrings(RejoinClient client) {
     byte[] large = new byte[8 << 20];
     large[12_345] = 1;
@@ -215,11 +231,11 @@ class JavaClientTest {
         .satisfies(failure -> assertThat(failure.getCode()).isEqualTo(code));
   }
 
-  private static void assertHandshakeFails(ClientBuilder builder, String code) {
+  private static void assertHandshakeFails(ClientBuilder builder, String cause) {
     try (RejoinClient client = builder.timeout(Duration.ofSeconds(5)).build()) {
       assertThatThrownBy(() -> client.execute(Commands.delete("key")))
           .isInstanceOf(NotAppliedException.class)
-          .hasMessageContaining(code);
+          .hasMessageContaining(cause);
     }
   }
 

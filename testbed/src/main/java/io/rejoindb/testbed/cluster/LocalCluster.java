@@ -36,7 +36,6 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterConfig config;
   private final LocalOptions options;
   private final @Nullable PortRange portRange;
-  private final AdminClient admin;
   private final Addresses addresses;
   private final Volumes volumes;
   private final Links links = new Links();
@@ -48,7 +47,6 @@ public final class LocalCluster implements AutoCloseable {
     this.config = config;
     this.options = options;
     this.portRange = portRange;
-    admin = AdminClient.open(config);
     addresses =
         new Addresses(
             config
@@ -95,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public AdminClient getAdmin() {
-    return admin;
+    return AdminClient.open(config);
   }
 
   public Addresses getAddresses() {
@@ -183,7 +181,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs the one-time {@code init}, and waits until every member is a voter. */
   public void initialize() {
-    ClusterInitializer.initialize(admin, new Poller(TIMEOUT, _ -> {}));
+    ClusterInitializer.initialize(getAdmin(), new Poller(TIMEOUT, _ -> {}));
     waitUntilHealthy();
   }
 
@@ -209,12 +207,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every group serves and all its members, witnesses included, are voters. */
   public void waitUntilHealthy() {
-    admin.waitUntilHealthy(TIMEOUT);
+    getAdmin().waitUntilHealthy(TIMEOUT);
   }
 
   /** Waits until the status of {@code group} satisfies {@code condition}, and returns it. */
   public GroupStatus waitUntil(GroupId group, Predicate<GroupStatus> condition) {
-    return admin
+    return getAdmin()
         .waitUntil(List.of(group), condition, new Poller(TIMEOUT, _ -> {}))
         .groups()
         .getFirst();

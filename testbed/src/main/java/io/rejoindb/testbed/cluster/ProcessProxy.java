@@ -25,6 +25,7 @@ final class ProcessProxy implements AutoCloseable {
   private final Address backendAddress;
   private final Links links;
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private final List<Thread> acceptors = new ArrayList<>();
   private volatile boolean isClosed;
 
   ProcessProxy(Address address, Address backendAddress, Links links) throws IOException {
@@ -37,7 +38,7 @@ final class ProcessProxy implements AutoCloseable {
       listener.bind(new InetSocketAddress(address.host(), address.port() + portOffset), BACKLOG);
     }
     for (ServerSocket listener : listeners) {
-      Thread.startVirtualThread(() -> acceptConnections(listener));
+      acceptors.add(Thread.startVirtualThread(() -> acceptConnections(listener)));
     }
   }
 
@@ -47,6 +48,14 @@ final class ProcessProxy implements AutoCloseable {
     isClosed = true;
     for (ServerSocket listener : listeners) {
       listener.close();
+    }
+    try {
+      // A port stays bound until the thread that is blocked in accept() has returned.
+      for (Thread acceptor : acceptors) {
+        acceptor.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ final class FaultInjection {
   private final boolean mayDamage;
   private final Consumer<String> actionLog;
   private final List<MemberName> localMembers;
-  private final List<ServerProcess> affectedProcesses = new ArrayList<>();
+  private final MemberActions actions;
 
   /** With {@code mayDamage} false, a damaging fault only makes its address changes. */
   FaultInjection(LocalCluster cluster, Fault fault, boolean mayDamage, Consumer<String> actionLog) {
@@ -42,12 +41,13 @@ final class FaultInjection {
     this.fault = fault;
     this.mayDamage = mayDamage;
     this.actionLog = actionLog;
-    this.localMembers = fault.members().stream().filter(cluster::isLocal).toList();
+    this.actions = new MemberActions(cluster, fault.members(), actionLog);
+    this.localMembers = actions.localMembers;
   }
 
   /** Returns the processes that this fault started, and the zombies that it left. */
   List<ServerProcess> getAffectedProcesses() {
-    return affectedProcesses;
+    return actions.affectedProcesses;
   }
 
   void run() throws IOException, InterruptedException {
@@ -70,7 +70,7 @@ final class FaultInjection {
         }
       }
     }
-    waitUntilProven();
+    actions.waitUntilProven();
   }
 
   private void runLocalFault() throws IOException, InterruptedException {
@@ -83,17 +83,17 @@ final class FaultInjection {
           throw new IOException(cluster.getProcess(member) + " stopped with exit code " + exitCode);
         }
         holdFault();
-        startMembers();
+        actions.startMembers();
       }
       case KILL, COLD_RESTART -> {
-        killMembers();
+        actions.killMembers();
         holdFault();
-        startMembers();
+        actions.startMembers();
       }
       case PAUSE -> {
-        pause(cluster.getProcess(member));
+        actions.pause(cluster.getProcess(member));
         holdFault();
-        resume(cluster.getProcess(member));
+        actions.resume(cluster.getProcess(member));
       }
       case WIPE -> restartOn(volumes.createEmptyVolume(member));
       case ROLL_BACK, STALE_VOLUME -> rollBack(member);
@@ -103,12 +103,12 @@ final class FaultInjection {
   }
 
   private void rollBack(MemberName member) throws IOException, InterruptedException {
-    Path copy = copyVolume(member);
+    Path copy = actions.copyVolume(member);
     holdFault();
     if (fault.kind() == FaultKind.STALE_VOLUME) {
-      killMembers();
-      startMembers();
-      waitUntilProven();
+      actions.killMembers();
+      actions.startMembers();
+      actions.waitUntilProven();
     }
     restartOn(copy);
   }
@@ -122,7 +122,7 @@ final class FaultInjection {
     Files.createDirectory(process.getVolume());
     expectExit(process, ServerProcess.EXIT_VOLUME_FAILED);
     Directories.deleteTree(movedVolume);
-    startMembers();
+    actions.startMembers();
   }
 
   private Map<MemberName, Path> selectWrongVolumes() throws IOException, InterruptedException {
@@ -132,7 +132,7 @@ final class FaultInjection {
       Path volume =
           switch (fault.kind()) {
             case SWAP_ACROSS_CLUSTERS -> cluster.createForeignVolume(member);
-            case ROLL_BACK_GROUP -> copyVolume(member);
+            case ROLL_BACK_GROUP -> actions.copyVolume(member);
             case WIPE_MAJORITY ->
                 index <= fault.members().size() / 2
                     ? volumes.createEmptyVolume(member)
@@ -150,33 +150,33 @@ final class FaultInjection {
   /** Runs the members on {@code wrongVolumes} for the fault's duration, and then on their own. */
   private void runOnWrongVolumes(Map<MemberName, Path> wrongVolumes)
       throws IOException, InterruptedException {
-    killMembers();
-    Map<MemberName, Path> ownVolumes = attachVolumes(wrongVolumes);
-    startMembers();
-    waitForEvent(fault.kind().exceedsBound() ? "GENERATION_OPENED" : "VOLUME_REFUSED");
+    actions.killMembers();
+    Map<MemberName, Path> ownVolumes = actions.attachVolumes(wrongVolumes);
+    actions.startMembers();
+    actions.waitForEvent(fault.kind().exceedsBound() ? "GENERATION_OPENED" : "VOLUME_REFUSED");
     holdFault();
-    killMembers();
-    for (Path volume : attachVolumes(ownVolumes).values()) {
+    actions.killMembers();
+    for (Path volume : actions.attachVolumes(ownVolumes).values()) {
       if (!ownVolumes.containsValue(volume)) {
         Directories.deleteTree(volume);
       }
     }
-    startMembers();
+    actions.startMembers();
   }
 
   private void replaceOnClone(boolean pausesZombie) throws IOException, InterruptedException {
     MemberName member = fault.getMember();
     ServerProcess zombie = cluster.getProcess(member);
-    affectedProcesses.add(zombie);
-    attachVolumes(Map.of(member, copyVolume(member)));
+    actions.affectedProcesses.add(zombie);
+    actions.attachVolumes(Map.of(member, actions.copyVolume(member)));
     if (pausesZombie) {
-      pause(zombie);
+      actions.pause(zombie);
     }
     startAtSpareAddress();
     if (pausesZombie) {
-      waitUntilProven();
+      actions.waitUntilProven();
       holdFault();
-      resume(zombie);
+      actions.resume(zombie);
     }
     expectExit(zombie, ServerProcess.EXIT_SUPERSEDED);
     Directories.deleteTree(zombie.getVolume());
@@ -185,7 +185,7 @@ final class FaultInjection {
   private void replaceOnSharedVolume() throws IOException, InterruptedException {
     ServerProcess holder = cluster.getProcess(fault.getMember());
     startAtSpareAddress();
-    waitForEvent("WAITING_FOR_LOCK");
+    actions.waitForEvent("WAITING_FOR_LOCK");
     holdFault();
     actionLog.accept("kill " + holder);
     holder.kill();
@@ -193,27 +193,27 @@ final class FaultInjection {
 
   private void startAtSpareAddress() throws IOException, InterruptedException {
     addresses.moveToSpareAddress(fault.getMember());
-    startMembers();
-    publishAddresses();
+    actions.startMembers();
+    actions.publishAddresses();
   }
 
   private void move() throws IOException, InterruptedException {
-    killMembers();
+    actions.killMembers();
     addresses.moveToSpareAddress(fault.getMember());
     startAndPublishLate();
   }
 
   private void recycleAddresses() throws IOException, InterruptedException {
-    killMembers();
+    actions.killMembers();
     addresses.exchangeAddresses(fault.members().get(0), fault.members().get(1));
     startAndPublishLate();
   }
 
   private void startAndPublishLate() throws IOException, InterruptedException {
-    startMembers();
-    waitForEvent("LISTENING");
+    actions.startMembers();
+    actions.waitForEvent("LISTENING");
     holdFault();
-    publishAddresses();
+    actions.publishAddresses();
   }
 
   private void cutLinks() throws InterruptedException {
@@ -235,71 +235,15 @@ final class FaultInjection {
   }
 
   private void restartOn(Path volume) throws IOException, InterruptedException {
-    killMembers();
-    for (Path discarded : attachVolumes(Map.of(fault.getMember(), volume)).values()) {
+    actions.killMembers();
+    for (Path discarded : actions.attachVolumes(Map.of(fault.getMember(), volume)).values()) {
       Directories.deleteTree(discarded);
     }
-    startMembers();
-  }
-
-  /** Attaches {@code newVolumes}, and returns the volumes that their members had. */
-  private Map<MemberName, Path> attachVolumes(Map<MemberName, Path> newVolumes) throws IOException {
-    Map<MemberName, Path> previousVolumes = new LinkedHashMap<>();
-    for (Map.Entry<MemberName, Path> entry : newVolumes.entrySet()) {
-      actionLog.accept("attach " + entry.getValue().getFileName() + " to " + entry.getKey());
-      previousVolumes.put(entry.getKey(), volumes.attachVolume(entry.getKey(), entry.getValue()));
-    }
-    return previousVolumes;
-  }
-
-  private Path copyVolume(MemberName member) throws IOException, InterruptedException {
-    Path copy = volumes.copyVolume(cluster.getProcess(member));
-    actionLog.accept("copy the volume of " + member + " to " + copy.getFileName());
-    return copy;
-  }
-
-  private void publishAddresses() throws IOException {
-    fault
-        .members()
-        .forEach(name -> actionLog.accept("publish " + name + " " + addresses.getAddress(name)));
-    addresses.publishAddresses(fault.members());
-  }
-
-  private void killMembers() {
-    localMembers.forEach(member -> actionLog.accept("kill " + member));
-    cluster.kill(localMembers);
-  }
-
-  private void startMembers() throws IOException, InterruptedException {
-    for (MemberName member : localMembers) {
-      ServerProcess process = cluster.start(member);
-      affectedProcesses.add(process);
-      actionLog.accept("start " + process + " at " + process.getAddress());
-    }
-  }
-
-  private void pause(ServerProcess process) throws InterruptedException {
-    actionLog.accept("pause " + process);
-    process.pause();
-  }
-
-  private void resume(ServerProcess process) {
-    actionLog.accept("resume " + process);
-    process.resume();
+    actions.startMembers();
   }
 
   private void holdFault() throws InterruptedException {
     Thread.sleep(fault.duration());
-  }
-
-  private void waitUntilProven() throws IOException {
-    waitForEvent("PROVEN");
-  }
-
-  private void waitForEvent(String kind) throws IOException {
-    for (MemberName member : localMembers) {
-      cluster.getProcess(member).waitForEvent(kind, TIMEOUT);
-    }
   }
 
   private static void expectExit(ServerProcess process, int expectedExitCode)
