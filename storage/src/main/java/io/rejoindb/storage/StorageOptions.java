@@ -1,6 +1,5 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.log.LogOptions;
 
 /**
@@ -24,11 +23,5 @@ public record StorageOptions(
     long maxUnflushedBytes,
     int imageChunkBytes) {
   public static final StorageOptions DEFAULT =
-      new StorageOptions(
-          LogOptions.DEFAULT,
-          32L << 20,
-          1L << 30,
-          16L << 30,
-          128L << 20,
-          ChunkRequest.MAX_BYTE_COUNT);
+      new StorageOptions(LogOptions.DEFAULT, 32L << 20, 1L << 30, 16L << 30, 128L << 20, 256 << 10);
 }

@@ -6,11 +6,11 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.image.CheckpointCopier;
-import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.storage.image.ImageSource;
 import java.io.IOException;
@@ -39,7 +39,7 @@ record GroupCopy(
     disk.createDirectory(directory);
     deleteLinkedFiles(directory);
     CheckpointCopier copier =
-        new CheckpointCopier(image, disk, directory, ChunkRequest.MAX_BYTE_COUNT);
+        new CheckpointCopier(image, disk, directory, StorageOptions.DEFAULT.imageChunkBytes());
     Map<String, String> linkedHashes = new HashMap<>();
     for (ImageFile file : image.getManifest().files()) {
       BackupFile linked = linkIfUnchanged(copier, directory, file);

@@ -20,11 +20,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * Blocking access to a framed channel, for a protocol with one request outstanding. Every failure
+ * Blocking access to a framed channel, for a protocol with few requests outstanding. Every failure
  * is an {@link ImageUnavailableException}.
  */
 public final class FrameConnection implements AutoCloseable {
-  /** Room for a response and the keep-alives before it. A peer that sends more is disconnected. */
+  /** Room for the pending requests or responses. A peer that sends more is disconnected. */
   private static final int MAX_QUEUED_FRAME_COUNT = 64;
 
   private static final byte[] END_OF_STREAM = new byte[0];

@@ -11,7 +11,9 @@ import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /** Fetches and stages images on one background thread. The core's thread calls it. */
 final class ImageFetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImageFetcher.class);
+  private static final int CONNECT_ATTEMPT_COUNT = 5;
+  private static final Executor CONNECT_RETRY_DELAY =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
   private final Volume volume;
   private final StorageSupervisor supervisor;
@@ -49,7 +54,7 @@ final class ImageFetcher implements AutoCloseable {
 
   void fetchImage(Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
     cancelFetch();
-    Fetch fetch = new Fetch(source, includeLog, connector.apply(source));
+    Fetch fetch = new Fetch(source, includeLog, connect(source, CONNECT_ATTEMPT_COUNT));
     current = fetch;
     mayHaveAbandonedImage = false;
     executor.execute(() ->
@@ -84,6 +89,15 @@ final class ImageFetcher implements AutoCloseable {
   public void close() {
     cancelFetch();
     executor.close();
+  }
+
+  /** A process that has just started may get an offer before it is connected to the source. */
+  private CompletableFuture<Channel> connect(Peer source, int attemptCount) {
+    CompletableFuture<Channel> channel = connector.apply(source);
+    return attemptCount == 1
+        ? channel
+        : channel.exceptionallyComposeAsync(
+            _ -> connect(source, attemptCount - 1), CONNECT_RETRY_DELAY);
   }
 
   private void completeFetch(

@@ -13,8 +13,8 @@ import io.rejoindb.storage.image.ImageManifest;
 import java.util.List;
 
 /**
- * The frames of an image connection. The receiver sends {@link Open} and then one request at a
- * time; the source answers each, or sends {@link Failure} and closes the connection.
+ * The frames of an image connection. The receiver sends {@link Open} and then requests; the source
+ * answers each in order, or sends {@link Failure} and closes the connection.
  */
 sealed interface ImageMessage {
   int VERSION = 1;

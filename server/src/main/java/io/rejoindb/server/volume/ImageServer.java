@@ -106,7 +106,7 @@ public final class ImageServer implements AutoCloseable {
   }
 
   private void answerRequests(FrameConnection connection, ImageSource image) throws IOException {
-    TransferPacer pacer = new TransferPacer(metrics::getSlowSyncCount);
+    TransferPacer pacer = new TransferPacer(metrics::getSyncCount, metrics::getSlowSyncCount);
     while (true) {
       ImageMessage response =
           switch (connection.receive(ImageMessage::read, REQUEST_TIMEOUT)) {

@@ -9,6 +9,8 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +22,10 @@ public final class RemoteImage implements ImageSource {
   /** Verifying a checkpoint reads all of it. A source that takes longer is given up. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Lets the source's read, the network and the receiver's write overlap. */
+  private static final int MAX_PENDING_CHUNK_COUNT = 8;
+
+  private final Deque<ChunkRequest> pendingChunks = new ArrayDeque<>();
   private final FrameConnection connection;
   private final ImageManifest manifest;
 
@@ -38,9 +44,8 @@ public final class RemoteImage implements ImageSource {
       throw new ImageUnavailableException("cannot connect: " + failure.getCause());
     }
     try {
-      ImageMessage.Opened opened =
-          call(connection, new ImageMessage.Open(includeLog), ImageMessage.Opened.class);
-      return new RemoteImage(connection, opened.manifest());
+      connection.send(new ImageMessage.Open(includeLog), ImageMessage::write);
+      return new RemoteImage(connection, receive(connection, ImageMessage.Opened.class).manifest());
     } catch (ImageUnavailableException failure) {
       connection.close();
       throw failure;
@@ -54,15 +59,20 @@ public final class RemoteImage implements ImageSource {
 
   @Override
   public Chunk readChunk(ChunkRequest request) throws IOException {
-    return call(connection, new ImageMessage.ReadChunk(request), ImageMessage.ChunkRead.class)
-        .chunk();
+    if (!request.equals(pendingChunks.peek())) {
+      discardPendingChunks();
+      sendChunkRequest(request);
+    }
+    requestFollowingChunks();
+    pendingChunks.remove();
+    return receive(connection, ImageMessage.ChunkRead.class).chunk();
   }
 
   @Override
   public List<LogEntry> readEntries(LogIndex firstIndex) throws IOException {
-    return call(
-            connection, new ImageMessage.ReadEntries(firstIndex), ImageMessage.EntriesRead.class)
-        .entries();
+    discardPendingChunks();
+    connection.send(new ImageMessage.ReadEntries(firstIndex), ImageMessage::write);
+    return receive(connection, ImageMessage.EntriesRead.class).entries();
   }
 
   @Override
@@ -70,9 +80,33 @@ public final class RemoteImage implements ImageSource {
     connection.close();
   }
 
-  private static <T> T call(FrameConnection connection, ImageMessage request, Class<T> responseType)
+  /** A reader that lacks one chunk lacks the rest of the file, and asks for it in order. */
+  private void requestFollowingChunks() {
+    ChunkRequest last = pendingChunks.getLast();
+    long fileBytes = manifest.files().get(last.fileIndex()).sizeBytes();
+    long offset = last.offset() + last.byteCount();
+    while (last.localChecksum() == null
+        && offset < fileBytes
+        && pendingChunks.size() < MAX_PENDING_CHUNK_COUNT) {
+      int byteCount = (int) Math.min(last.byteCount(), fileBytes - offset);
+      sendChunkRequest(new ChunkRequest(last.fileIndex(), offset, byteCount, null));
+      offset += byteCount;
+    }
+  }
+
+  private void sendChunkRequest(ChunkRequest request) {
+    pendingChunks.add(request);
+    connection.send(new ImageMessage.ReadChunk(request), ImageMessage::write);
+  }
+
+  private void discardPendingChunks() throws ImageUnavailableException {
+    while (pendingChunks.poll() != null) {
+      receive(connection, ImageMessage.ChunkRead.class);
+    }
+  }
+
+  private static <T> T receive(FrameConnection connection, Class<T> responseType)
       throws ImageUnavailableException {
-    connection.send(request, ImageMessage::write);
     long startNanos = System.nanoTime();
     ImageMessage response;
     do {

@@ -51,7 +51,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
    * Starts the threads, and takes over {@code volume}.
    *
    * @param coreExecutor runs each callback as an event of the core, in submission order
-   * @param imageConnector opens an authenticated, framed image connection to a peer
+   * @param imageConnector opens an authenticated, framed image connection to a peer, from any
+   *     thread
    */
   public ThreadedReplicaStorage(
       Volume volume,

@@ -12,6 +12,8 @@ import io.netty.channel.local.LocalAddress;
 import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;
@@ -171,6 +173,10 @@ final class StorageHarness implements StorageListener, Closeable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        channel
+            .pipeline()
+            .addLast(
+                new LengthFieldBasedFrameDecoder(1 << 20, 0, 4, 0, 4), new LengthFieldPrepender(4));
         initializer.accept(channel);
       }
     };
