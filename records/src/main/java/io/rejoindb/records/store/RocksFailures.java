@@ -14,7 +14,9 @@ final class RocksFailures {
     Status status = failure.getStatus();
     String message = "record store: " + failure.getMessage();
     IOException result;
-    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+    // A failure to write the OPTIONS file at open keeps only the text of its cause.
+    if ((status != null && status.getSubCode() == Status.SubCode.NoSpace)
+        || message.contains("No space left on device")) {
       result = new DiskFullException("the record store");
     } else if ((status != null && status.getCode() == Status.Code.Corruption)
         || message.contains("No such file or directory")) {
