@@ -7,7 +7,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** The Linux signals that {@link Process} cannot send. */
-enum Signal {
+public enum Signal {
   CONTINUE(18),
   STOP(19);
 
@@ -25,7 +25,7 @@ enum Signal {
   }
 
   /** Sends this signal, and returns false if {@code process} has exited. */
-  boolean sendTo(Process process) {
+  public boolean sendTo(Process process) {
     try {
       return process.isAlive() && (int) KILL.invokeExact((int) process.pid(), number) == 0;
     } catch (Throwable e) {
