@@ -140,7 +140,9 @@ public final class GroupAnalysis {
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
-              "Start any of " + names + " on its own volume or an empty one, and repeat until it serves.");
+              "Start any of "
+                  + names
+                  + " on its own volume or an empty one, and repeat until it serves.");
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its volumes are intact: those of "

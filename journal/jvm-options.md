@@ -1,0 +1,63 @@
+# JVM options and the AOT cache
+
+One set of options must suit 2,000 nearly idle replicas that restart constantly, and one hot group.
+
+All figures are from a 32-core VM shared with other builds and load tests, at a load average of 28 to
+94, one run each unless stated. Pause times and latencies there mostly measure the scheduler of the
+operating system. CPU time and memory are more reliable. **The collectors should be compared again on an
+idle machine.** The workload is `rejoindb bench` on one group for 20 s; memory is `Private_Dirty`.
+
+## Collector
+
+At an average group's load (150 writes/s, 625 reads/s), with default JIT thresholds:
+
+| Collector | Follower / leader MiB | CPU s, five replicas | Pause p50 / max ms |
+| --- | --- | --- | --- |
+| G1 | 78–90 / 118 | 49 | 4.0 / 11 |
+| Serial, 16 MiB young | 77–80 / 93 | 47 | 3.2 / 13 |
+| ZGC, soft limit 48 MiB | 94–100 / 112 | 151 | 0.1 / 21 |
+| Generational Shenandoah, soft limit 48 MiB | 106–114 / 165 | 70 | 0.2 / 0.6 |
+
+ZGC had 13,510 safepoints. The likely cause is that the soft limit kept it collecting, so that row may be
+unfair to it; no larger limit was tried. Shenandoah has by far the best pauses, but every replica was over
+the 100 MiB target. It is the candidate if memory turns out to matter less than pauses.
+
+At 5,000 writes/s and 20,000 reads/s of 1 KiB, on tmpfs, G1 kept up (pause p50 14 ms, max 45 ms, load
+average 58) and Serial did not (33 ms and 109 ms, load average 70, failed requests). The leader grew to
+836 MiB with G1 and 1,120 MiB with Serial; what holds that memory was not examined. G1 was chosen because
+Serial can grow or clean its old generation only by a full collection, and a hot leader keeps up to 32 MiB
+of log entries, besides its queues, on the heap.
+
+One wrong guess: that a 5 ms pause goal alone would be good. On the busy machine G1 missed the goal and
+collected 201 times where Serial with a 16 MiB young generation collected 30 times. Hence
+`-XX:NewSize=16m`; its gain was not measured by itself.
+
+## The compilers cost more than the collector
+
+CPU seconds of the six processes of a group in their first 20 s at the average load, with G1:
+
+| Option | C1 | C2 | Follower MiB |
+| --- | --- | --- | --- |
+| Defaults | 7.5 | 9.5 | 73–79 |
+| Tier 4 thresholds × 40 (chosen) | 7.6 | 4.0 | 64–67 |
+| The same, without the AOT cache's profiles | 7.9 | 0.6 | 66–71 |
+| C1 only | 5.3 | 0 | 60–68 |
+
+Without the profiles the core threads took 2.5 s more, which cancels most of that saving. C1 only is the
+cheapest here, but gives up C2 for a hot group. What the higher thresholds cost a hot group in warm-up time
+was not measured.
+
+## AOT cache
+
+The training run is a group of three and a witness in one JVM, through `init`, load, a leader's restart and
+a cold restart. From exec to proven voter on an intact, nearly empty volume; five alternating runs each, load
+average 37:
+
+| Cache | Seconds | CPU s | MiB |
+| --- | --- | --- | --- |
+| None | 1.03–1.14 | 2.05–2.29 | 64–65 |
+| Without class linking | 0.68–0.84 | 1.54–1.74 | 78–79 |
+| With class linking (chosen) | 0.52–0.64 | 1.16–1.35 | 50–51 |
+
+Class linking loads all the cached classes at start, the client's and the test bed's too, so it was expected
+to cost memory. It had the lowest figure instead. Creating the cache adds about 15 s to each build.
