@@ -126,6 +126,7 @@ final class HttpRouter {
       return HttpResult.ofText(HttpResponseStatus.NOT_FOUND, "no such action");
     }
     GroupId group = call.getGroup();
+    inspector.checkGroup(group);
     AdminAction action = Json.parse(call.body(), actionType);
     String outcome = "outcome unknown";
     try {

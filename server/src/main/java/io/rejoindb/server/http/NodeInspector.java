@@ -59,10 +59,14 @@ final class NodeInspector {
             .toList());
   }
 
-  <T> T callCore(GroupId group, Function<Replica, T> action) {
+  void checkGroup(GroupId group) {
     if (!node.getGroups().contains(group)) {
       throw new IllegalArgumentException(node.getName() + " is not a member of group " + group);
     }
+  }
+
+  <T> T callCore(GroupId group, Function<Replica, T> action) {
+    checkGroup(group);
     return waitForCore(node.callCore(group, action))
         .orElseThrow(() ->
             new CoreUnavailableException("the process is in phase " + node.getState().phase()));
