@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.control;
 
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
@@ -9,6 +10,7 @@ import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.FaultBound;
@@ -65,6 +67,23 @@ public final class Operator {
     Optional<CoreHost> best = findMostUpToDateCore();
     best.ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
     return best.isPresent();
+  }
+
+  /**
+   * Gives an empty volume to each member that holds a history unrelated to the best one. Forced
+   * recoveries that did not see each other leave such histories, and no replica chooses among them.
+   */
+  public void detachOtherHistories() {
+    History best = findMostUpToDateCore().map(core -> core.getStorage().getHistory()).orElse(null);
+    for (ReplicaProcess process : cluster.listProcesses()) {
+      CoreHost core = process.getCore();
+      History history = core == null ? null : core.getStorage().getHistory();
+      if (best != null && history != null && history.isUnrelatedTo(best)) {
+        process.crash(ExitCause.KILLED);
+        scheduler.start(process.getMember(), cluster.createVolume());
+        scheduler.publishAddress(process.getMember());
+      }
+    }
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */

@@ -129,6 +129,21 @@ final class CompoundFaults {
     }
   }
 
+  /** Wipes a majority, or nobody, and runs {@code force-recover} several times at random. */
+  void wipeMajorityAndForce() {
+    List<Member> spared =
+        random.drawChance(0.8) ? drawMinority(List.of()) : scheduler.listMembers();
+    for (Member member : scheduler.listMembers()) {
+      if (!spared.contains(member)) {
+        scheduler.getProcess(member).crash(processFaults.drawCrashCause());
+        supervisor.start(member, cluster.createVolume());
+      }
+    }
+    for (int i = 0; i < 3; i++) {
+      context.scheduleFault(drawPhaseDuration(), context.getGroup().operator()::forceRecover);
+    }
+  }
+
   private void separateZombies(List<ReplicaProcess> zombies, List<Member> others, long duration) {
     List<ReplicaProcess> side = new ArrayList<>(zombies);
     side.addAll(listProcesses(others));

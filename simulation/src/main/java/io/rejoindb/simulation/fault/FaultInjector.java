@@ -93,6 +93,12 @@ public final class FaultInjector implements Observer {
 
   @Override
   public void onReplicaEvent(CoreHost core, ReplicaEvent event) {
+    boolean fetchesImage =
+        event.kind() == ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED
+            || event.kind() == ReplicaEvent.Kind.LOG_COPY_STARTED;
+    if (fetchesImage && random.drawChance(mix.triggerProbability() / 2)) {
+      context.scheduleFault(0, () -> processFaults.crashAtDiskOperation(core.getProcess()));
+    }
     if (remainingAimedCount <= 0
         || !mix.triggers().contains(event.kind())
         || !random.drawChance(mix.triggerProbability())) {
@@ -200,7 +206,7 @@ public final class FaultInjector implements Observer {
       case RESHUFFLE -> compoundFaults.reshuffle();
       case TRANSFER_LEADERSHIP ->
           group.operator().transferLeadership(random.nextBoolean() ? member : null);
-      case FORCE_RECOVER -> group.operator().forceRecover();
+      case FORCE_RECOVER -> compoundFaults.wipeMajorityAndForce();
       case RERUN_INIT -> init.start();
       default -> throw new IllegalArgumentException("fault kind is conditional: " + kind);
     }

@@ -53,7 +53,8 @@ public enum FaultKind {
   TRANSFER_LEADERSHIP(2),
   DECLARE_LOST(2),
   REPLACE_MEMBER(1),
-  FORCE_RECOVER(1),
+  /** Only where damage is unbounded. */
+  FORCE_RECOVER(30),
   RERUN_INIT(1);
 
   private final int weight;

@@ -81,6 +81,7 @@ public final class SeededRun {
         throw convergence.createViolation();
       }
       if (group.checkers().faultBound().isExceeded()) {
+        group.operator().detachOtherHistories();
         if (!group.operator().forceRecover()) {
           return Verdict.ALL_LOGS_LOST;
         }
