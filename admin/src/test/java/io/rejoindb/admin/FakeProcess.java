@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -81,7 +82,7 @@ public final class FakeProcess {
         generations,
         new Term(1),
         getPosition(),
-        proven ? getPosition() : null,
+        proven ? new Tenure(getPosition(), generations) : null,
         planId,
         null,
         List.of(),

@@ -148,10 +148,11 @@ public final class Replica {
 
   /**
    * Records that a member will not come back. Send it to every reachable member, with the
-   * generation from the membership of the most up-to-date log: it counts once a majority holds it.
+   * generation from the membership of the most up-to-date log: it counts once all that report hold
+   * it. It lasts as long as the process.
    */
   public RequestResult declareLost(LossDeclaration declaration) {
-    return runRequest(data -> data.declarations.declareLost(declaration));
+    return member.declarations.declareLost(declaration);
   }
 
   /**

@@ -24,6 +24,7 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessRecord;
 import java.util.Set;
@@ -38,7 +39,7 @@ public final class StateCodec {
     writeTerm(out, state.term());
     out.writeNullable(state.votedFor(), ValueCodec::writeGenerationId);
     out.writeNullable(state.plan(), StateCodec::writePlan);
-    out.writeList(state.declarations(), StateCodec::writeDeclaration);
+
     out.writeNullable(state.witnessRecord(), StateCodec::writeWitnessRecord);
   }
 
@@ -49,7 +50,6 @@ public final class StateCodec {
         readTerm(in),
         in.readNullable(ValueCodec::readGenerationId),
         in.readNullable(StateCodec::readPlan),
-        in.readList(StateCodec::readDeclaration),
         in.readNullable(StateCodec::readWitnessRecord));
   }
 
@@ -61,7 +61,7 @@ public final class StateCodec {
     out.writeList(report.generations(), ValueCodec::writeGenerationId);
     writeTerm(out, report.term());
     writePosition(out, report.lastPosition());
-    out.writeNullable(report.admittedAt(), ValueCodec::writePosition);
+    out.writeNullable(report.tenure(), StateCodec::writeTenure);
     out.writeNullable(report.planId(), ValueCodec::writeHistoryId);
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
@@ -77,11 +77,20 @@ public final class StateCodec {
         in.readList(ValueCodec::readGenerationId),
         readTerm(in),
         readPosition(in),
-        in.readNullable(ValueCodec::readPosition),
+        in.readNullable(StateCodec::readTenure),
         in.readNullable(ValueCodec::readHistoryId),
         in.readNullable(ValueCodec::readName),
         in.readList(StateCodec::readDeclaration),
         Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))));
+  }
+
+  private static void writeTenure(Encoder out, Tenure tenure) {
+    writePosition(out, tenure.admittedAt());
+    out.writeList(tenure.openedGenerations(), ValueCodec::writeGenerationId);
+  }
+
+  private static Tenure readTenure(Decoder in) {
+    return new Tenure(readPosition(in), in.readList(ValueCodec::readGenerationId));
   }
 
   private static void writePlan(Encoder out, BootstrapPlan plan) {

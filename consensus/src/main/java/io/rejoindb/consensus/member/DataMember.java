@@ -11,7 +11,6 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.recovery.Coordinator;
-import io.rejoindb.consensus.recovery.LossDeclarations;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.replication.Follower;
@@ -29,7 +28,6 @@ public final class DataMember implements MemberBehavior {
   public final Leadership leadership;
   public final Coordinator coordinator;
   public final PlanActivation activation;
-  public final LossDeclarations declarations;
 
   private final ReplicaContext context;
   private final Standing standing;
@@ -50,7 +48,6 @@ public final class DataMember implements MemberBehavior {
         new Coordinator(
             context, log, standing, announcer, imageFetcher, leadership::startAfterRecovery);
     activation = new PlanActivation(context, log);
-    declarations = new LossDeclarations(context, log);
   }
 
   @Override
@@ -86,7 +83,7 @@ public final class DataMember implements MemberBehavior {
   public void review() {
     activation.completeActivation();
     log.pruneMemberships();
-    declarations.review();
+
     campaign.review();
     coordinator.review();
     leadership.review();

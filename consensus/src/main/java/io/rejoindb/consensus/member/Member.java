@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.recovery.LossDeclarations;
 import io.rejoindb.consensus.recovery.Participant;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.CheckIn;
@@ -23,6 +24,7 @@ public final class Member {
 
   public final LogView log;
   public final Announcer announcer;
+  public final LossDeclarations declarations;
 
   /** Null for a witness, and for a process that may not use its volume. */
   public final @Nullable DataMember data;
@@ -57,6 +59,7 @@ public final class Member {
               : new MemberBehavior() {};
     }
     participant = new Participant(context, log, announcer::createReport);
+    declarations = new LossDeclarations(context, log);
     fencing = new Fencing(context, log, standing);
     checkIn = new CheckIn(context, log, announcer);
     notifier = new HostNotifier(context, log, this::isServing);
@@ -104,6 +107,7 @@ public final class Member {
             || (data != null && data.isApplyStalled()));
     standing.review();
     if (!context.isStopped()) {
+      declarations.review();
       behavior.review();
       fencing.review();
       announcer.review();

@@ -122,7 +122,7 @@ public final class MembershipPlanner {
     if (silentTime >= context.timing.absenceTimeout()) {
       stepDown(
           change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
-    } else if (context.state.getCurrent().declarations().stream()
+    } else if (context.declarations.getAll().stream()
         .anyMatch(declaration -> declaration.appliesTo(seat))) {
       stepDown(change, seat, 0, "declared lost");
     } else if (!seat.isWitness() && (seat.vacant() || context.peers.isGone(seat))) {

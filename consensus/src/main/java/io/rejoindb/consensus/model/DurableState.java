@@ -19,10 +19,9 @@ public record DurableState(
     Term term,
     @Nullable GenerationId votedFor,
     @Nullable BootstrapPlan plan,
-    List<LossDeclaration> declarations,
     @Nullable WitnessRecord witnessRecord) {
   public static final DurableState EMPTY =
-      new DurableState(null, List.of(), Term.ZERO, null, null, List.of(), null);
+      new DurableState(null, List.of(), Term.ZERO, null, null, null);
 
   /**
    * Bounds the list in a crash loop. Forgetting a generation can only make a volume non-matching.
@@ -31,7 +30,6 @@ public record DurableState(
 
   public DurableState {
     generations = List.copyOf(generations);
-    declarations = List.copyOf(declarations);
   }
 
   /** Appends {@code id} to the generation list. */
@@ -50,31 +48,22 @@ public record DurableState(
   }
 
   public DurableState withGenerations(List<GenerationId> newGenerations) {
-    return new DurableState(
-        history, newGenerations, term, votedFor, plan, declarations, witnessRecord);
+    return new DurableState(history, newGenerations, term, votedFor, plan, witnessRecord);
   }
 
   public DurableState withHistory(History newHistory) {
-    return new DurableState(
-        newHistory, generations, term, votedFor, plan, declarations, witnessRecord);
+    return new DurableState(newHistory, generations, term, votedFor, plan, witnessRecord);
   }
 
   public DurableState withVote(Term newTerm, @Nullable GenerationId candidate) {
-    return new DurableState(
-        history, generations, newTerm, candidate, plan, declarations, witnessRecord);
+    return new DurableState(history, generations, newTerm, candidate, plan, witnessRecord);
   }
 
   public DurableState withPlan(@Nullable BootstrapPlan newPlan) {
-    return new DurableState(
-        history, generations, term, votedFor, newPlan, declarations, witnessRecord);
-  }
-
-  public DurableState withDeclarations(List<LossDeclaration> newDeclarations) {
-    return new DurableState(
-        history, generations, term, votedFor, plan, newDeclarations, witnessRecord);
+    return new DurableState(history, generations, term, votedFor, newPlan, witnessRecord);
   }
 
   public DurableState withWitnessRecord(WitnessRecord newRecord) {
-    return new DurableState(history, generations, term, votedFor, plan, declarations, newRecord);
+    return new DurableState(history, generations, term, votedFor, plan, newRecord);
   }
 }

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.model;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A membership at its log position. It takes effect when it is appended. */
@@ -11,16 +10,13 @@ public record MembershipEntry(LogPosition position, Membership membership) imple
   }
 
   /**
-   * Returns whether this entry supersedes a process of member {@code name} whose volume lists
-   * {@code generations}. A process that was never admitted ({@code admittedAt} is null) cannot be
-   * superseded.
+   * Returns whether this entry supersedes a process of {@code name}; never one without a tenure.
    */
-  public boolean supersedes(
-      MemberName name, List<GenerationId> generations, @Nullable LogPosition admittedAt) {
-    if (admittedAt == null || !position.isAfter(admittedAt)) {
+  public boolean supersedes(MemberName name, @Nullable Tenure tenure) {
+    if (tenure == null || !position.isAfter(tenure.admittedAt())) {
       return false;
     }
     Seat seat = membership.findSeat(name);
-    return seat == null || !seat.isListedIn(generations);
+    return seat == null || !seat.isListedIn(tenure.openedGenerations());
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a process says about itself and its volume.
  *
  * @param generations the volume's generation list; the last is the current generation
- * @param admittedAt the latest committed membership that names a generation opened by the process
+ * @param tenure null until the process is admitted
  * @param planId the history id of an installed bootstrap plan
  * @param leader the leader that the process hears from, which may be its own name
  */
@@ -22,7 +22,7 @@ public record Report(
     List<GenerationId> generations,
     Term term,
     LogPosition lastPosition,
-    @Nullable LogPosition admittedAt,
+    @Nullable Tenure tenure,
     @Nullable HistoryId planId,
     @Nullable MemberName leader,
     List<LossDeclaration> declarations,

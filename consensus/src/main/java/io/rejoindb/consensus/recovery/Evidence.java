@@ -73,8 +73,7 @@ final class Evidence {
 
   boolean isSuperseded(PeerTable.PeerReport other) {
     Report report = other.report();
-    return report.hasHistory(history)
-        && latest.supersedes(other.name(), report.generations(), report.admittedAt());
+    return report.hasHistory(history) && latest.supersedes(other.name(), report.tenure());
   }
 
   private boolean isValid(PeerTable.PeerReport other) {
@@ -125,23 +124,29 @@ final class Evidence {
   }
 
   /**
-   * Returns whether an operator's declaration stands in for the report of {@code seat}. It takes a
-   * majority, so that a withdrawn declaration cannot come back on rolled-back volumes.
+   * Returns whether an operator's declaration stands in for the report of {@code seat}. Every
+   * reporting data member that may have voted must hold it: one that has restarted since may have
+   * forgotten that the member came back.
    */
   boolean isDeclaredLost(Seat seat) {
-    if (isHeard(seat)) {
-      return false;
-    }
-    int holderCount =
-        getMembership()
-            .countSeats(holder -> {
-              PeerTable.PeerReport reporter = findReporter(holder);
-              return !holder.isWitness()
-                  && reporter != null
-                  && reporter.report().declarations().stream()
-                      .anyMatch(declaration -> declaration.appliesTo(seat));
-            });
-    return holderCount >= Quorum.getDataMajority(getMembership());
+    Membership membership = getMembership();
+    return !isHeard(seat)
+        && membership.countSeats(holder -> holdsDeclaration(holder, seat))
+            >= Quorum.getDataMajority(membership)
+        && membership.seats().stream()
+            .allMatch(holder ->
+                holder.isWitness()
+                    || holder.isAbsent()
+                    || !isHeard(holder)
+                    || holdsDeclaration(holder, seat));
+  }
+
+  private boolean holdsDeclaration(Seat holder, Seat lost) {
+    PeerTable.PeerReport reporter = findReporter(holder);
+    return !holder.isWitness()
+        && reporter != null
+        && reporter.report().declarations().stream()
+            .anyMatch(declaration -> declaration.appliesTo(lost));
   }
 
   /** Returns the data members that may hold an acknowledged write and are not accounted for. */

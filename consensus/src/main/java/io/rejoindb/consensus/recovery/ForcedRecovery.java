@@ -54,8 +54,7 @@ final class ForcedRecovery {
     History successor =
         evidence.getHistory().createSuccessor(HistoryId.draw(context.ports.random()));
     context.resetRoles();
-    context.state.update(
-        context.state.getCurrent().withHistory(successor).withDeclarations(List.of()));
+    context.state.update(context.state.getCurrent().withHistory(successor));
     startTime = context.timers.now();
     String detail =
         "history "

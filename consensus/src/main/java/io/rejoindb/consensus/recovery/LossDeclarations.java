@@ -3,17 +3,15 @@ package io.rejoindb.consensus.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.log.LogView;
-import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from.
@@ -39,12 +37,8 @@ public final class LossDeclarations {
               + declaration.name()
               + " no longer has a seat");
     }
-    DurableState current = context.state.getCurrent();
-    if (!current.declarations().contains(declaration)) {
-      List<LossDeclaration> declarations = new ArrayList<>(current.declarations());
-      declarations.removeIf(earlier -> earlier.name().equals(declaration.name()));
-      declarations.add(declaration);
-      context.state.update(current.withDeclarations(declarations));
+    if (context.declarations.add(declaration)) {
+      context.timers.requestReview();
       context.emitEvent(
           ReplicaEvent.Kind.DECLARED_LOST,
           declaration.name(),
@@ -54,23 +48,14 @@ public final class LossDeclarations {
   }
 
   public void review() {
-    DurableState current = context.state.getCurrent();
-    if (!current.declarations().isEmpty()) {
-      List<LossDeclaration> retained =
-          current.declarations().stream()
-              .filter(declaration -> !isObsolete(declaration) && !isHeard(declaration))
-              .toList();
-      if (retained.size() < current.declarations().size()) {
-        context.state.update(current.withDeclarations(retained));
-      }
-    }
+    context.declarations.removeIf(declaration -> isObsolete(declaration) || isHeard(declaration));
   }
 
   private boolean isHeard(LossDeclaration declaration) {
     return context.peers.listRecentReports().stream()
         .anyMatch(other ->
             other.name().equals(declaration.name())
-                && other.report().generation().equals(declaration.generation().id())
+                && other.report().volumeUse() != VolumeUse.DONOR
                 && !other.report().has(Report.Flag.STALLED));
   }
 

@@ -48,6 +48,10 @@ public final class Participant {
         return;
       }
       grant = requested;
+      // This recovery may readmit a member that only the coordinator hears.
+      Report coordinatorReport = context.peers.findReport(coordinator);
+      context.declarations.removeIf(declaration ->
+          coordinatorReport == null || !coordinatorReport.declarations().contains(declaration));
       context.promiseTerm(envelope.term(), envelope.generation());
       context.emitEvent(
           ReplicaEvent.Kind.RECOVERY_PROMISED,

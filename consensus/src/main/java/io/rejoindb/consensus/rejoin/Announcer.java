@@ -41,7 +41,7 @@ public final class Announcer {
     this.addRoleFlags = addRoleFlags;
   }
 
-  /** Creates a report. Its generations, history, plan and declarations are durable. */
+  /** Creates a report. Its generations, history and plan are durable. */
   public Report createReport() {
     Set<Report.Flag> flags = EnumSet.noneOf(Report.Flag.class);
     if (standing.isProven()) {
@@ -66,10 +66,10 @@ public final class Announcer {
         durable.generations(),
         context.getTerm(),
         log.getLastPosition(),
-        standing.getAdmittedAt(),
+        standing.findTenure(),
         plan == null ? null : plan.historyId(),
         leader == null ? null : leader.name(),
-        durable.declarations(),
+        context.declarations.getAll(),
         flags);
   }
 
@@ -114,6 +114,6 @@ public final class Announcer {
         || !report.leader().equals(last.leader())
         || !report.generation().equals(last.generation())
         || !Objects.equals(report.history(), last.history())
-        || !Objects.equals(report.admittedAt(), last.admittedAt());
+        || !Objects.equals(report.tenure(), last.tenure());
   }
 }

@@ -43,7 +43,7 @@ public final class Fencing {
     } else if (peerHistory.isUnrelatedTo(history)) {
       if (report.has(Report.Flag.LEADING)
           && report.has(Report.Flag.PROVEN)
-          && standing.getAdmittedAt() == null) {
+          && standing.findTenure() == null) {
         context.stop(
             StopReason.VOLUME_REFUSED,
             "the volume holds history "
@@ -83,8 +83,7 @@ public final class Fencing {
 
   private void showSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null
-        && committed.supersedes(peer.name(), report.generations(), report.admittedAt())) {
+    if (committed != null && committed.supersedes(peer.name(), report.tenure())) {
       context.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }

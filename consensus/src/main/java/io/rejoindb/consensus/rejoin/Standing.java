@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -27,8 +28,12 @@ public final class Standing {
     this.log = log;
   }
 
-  public @Nullable LogPosition getAdmittedAt() {
-    return admittedAt;
+  public @Nullable Tenure findTenure() {
+    return admittedAt == null
+        ? null
+        : new Tenure(
+            admittedAt,
+            context.state.getCurrent().generations().stream().filter(context::hasOpened).toList());
   }
 
   public boolean isProven() {
@@ -42,8 +47,7 @@ public final class Standing {
   }
 
   public boolean isSupersededBy(MembershipEntry entry) {
-    return entry.supersedes(
-        context.getName(), context.state.getCurrent().generations(), admittedAt);
+    return entry.supersedes(context.getName(), findTenure());
   }
 
   /** Returns whether the volume matches the latest membership in its own log. */

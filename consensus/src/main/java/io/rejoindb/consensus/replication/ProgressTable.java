@@ -63,8 +63,7 @@ public final class ProgressTable {
         && seat.kind() == report.kind()
         && report.volumeUse() == VolumeUse.OWN
         && (report.history() == null || report.hasHistory(requireNonNull(context.getHistory())))
-        && !getLatestMembership()
-            .supersedes(peer.name(), report.generations(), report.admittedAt());
+        && !getLatestMembership().supersedes(peer.name(), report.tenure());
   }
 
   public @Nullable Progress findProgress(Peer peer) {

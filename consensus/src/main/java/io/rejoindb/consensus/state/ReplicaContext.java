@@ -34,6 +34,7 @@ public final class ReplicaContext {
   public final PersistentState state;
   public final PeerTable peers;
   public final LeaderContact leaderContact;
+  public final DeclarationTable declarations = new DeclarationTable();
 
   private final List<Runnable> roleResets = new ArrayList<>();
   private final Set<GenerationId> openedGenerations = new HashSet<>();

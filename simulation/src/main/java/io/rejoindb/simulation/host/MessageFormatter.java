@@ -38,7 +38,7 @@ final class MessageFormatter {
         .formatted(
             report.generations(),
             report.lastPosition(),
-            report.admittedAt(),
+            report.tenure(),
             report.leader(),
             report.flags());
   }
