@@ -30,8 +30,9 @@ These were decided by argument before any code ran. No alternative was built or 
 3. **A non-voter's volume also matches by the seat's last voter generation.** A leader can register a
    clone that is then discarded; the intact original no longer matched. Nothing that a learner
    acknowledged was counted, so the original is as good. Voters keep the strict test.
-4. **`declare-lost` needs a majority of holders**, and names a generation. A single rolled-back volume
-   could otherwise revive a withdrawn declaration and skip a live member.
+4. **`declare-lost` needs a majority of holders**, and names a generation. That was meant to stop a
+   rolled-back volume from reviving a declaration. It did not: see
+   [supersession-and-declarations.md](supersession-and-declarations.md).
 5. **The intent to force a recovery is not persisted**, for the same reason. A rerun makes one more
    history.
 6. **A witness that is ahead of all five data logs acts as a watermark.** Within the fault bound that
