@@ -46,3 +46,6 @@ also withdraws a declaration when it hears the member, or promises to a coordina
 
 The cost: if a member restarts between the command and the recovery, the operator repeats the command.
 Once the group has recovered, the member is `ABSENT` in the log and needs no declaration.
+
+The simulator had met a simpler case earlier, and its accounting had kept a declared voter damaged
+until its next generation. That exception is gone, so the checked bound is now the stated one.

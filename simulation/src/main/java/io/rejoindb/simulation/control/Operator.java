@@ -50,7 +50,7 @@ public final class Operator {
       return;
     }
     LossDeclaration declaration = new LossDeclaration(lost.name(), seat.generation());
-    faultBound.recordDeclaration(lost, declaration);
+    faultBound.recordDeclaration(lost);
     for (Member member : scheduler.listMembers()) {
       CoreHost core = scheduler.findResponsiveCore(member);
       if (core != null && reaches.test(member)) {

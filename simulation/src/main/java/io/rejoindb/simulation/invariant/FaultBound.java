@@ -4,7 +4,6 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A member is damaged from the moment a process under its name is given anything but its intact
  * volume, or it is declared lost. It is repaired when no process of it runs that was never
  * admitted, or that a recovery replaced without preparing it, and an entry proposed after that has
- * committed with the member as a voter. From then on the voter's volume is the intact one. A member
- * that was declared lost is repaired only under a later generation.
+ * committed with the member as a voter. From then on the voter's volume is the intact one.
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
  * recovery appends its membership while a majority is damaged.
@@ -95,8 +93,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     excessTolerated = true;
   }
 
-  public void recordDeclaration(Member member, LossDeclaration declaration) {
-    getSeat(member).addDeclaration(declaration.generation());
+  public void recordDeclaration(Member member) {
     markDamaged(member);
   }
 
@@ -182,7 +179,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       Seat seat = membership.seats().get(i);
       if (seats.get(i).isDamaged() && seat.isVoter()) {
         CoreHost holder = generations.findHolder(seat);
-        if (holder != null && seats.get(i).repairAt(history, position, seat, holder)) {
+        if (holder != null && seats.get(i).repairAt(history, position, holder)) {
           trace.recordDecision("bound", () -> seat.name() + " is repaired at " + position);
         }
       }

@@ -1,9 +1,7 @@
 package io.rejoindb.simulation.invariant;
 
-import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.host.SimulatedVolume;
@@ -18,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class SeatDamage {
   /** The running processes that were never admitted, or that a recovery replaced unprepared. */
   private final List<ReplicaProcess> unaccountedProcesses = new ArrayList<>();
-
-  private final List<Generation> declaredGenerations = new ArrayList<>();
 
   /** What a process can open without damage; null until the member's first process starts. */
   private @Nullable Lineage intactLineage;
@@ -52,11 +48,6 @@ final class SeatDamage {
     repairThresholds = new HashMap<>(lastProposed);
   }
 
-  /** A declaration can stand in for a report for as long as the seat names its generation. */
-  void addDeclaration(Generation generation) {
-    declaredGenerations.add(generation);
-  }
-
   void addUnaccounted(ReplicaProcess process) {
     if (!unaccountedProcesses.contains(process)) {
       unaccountedProcesses.add(process);
@@ -70,9 +61,8 @@ final class SeatDamage {
   }
 
   /** Repairs the member if the commit of {@code position} does so, and returns whether it did. */
-  boolean repairAt(HistoryId history, LogPosition position, Seat seat, CoreHost holder) {
+  boolean repairAt(HistoryId history, LogPosition position, CoreHost holder) {
     if (!unaccountedProcesses.isEmpty()
-        || declaredGenerations.contains(seat.generation())
         || !position.isAfter(repairThresholds.getOrDefault(history, LogPosition.ZERO))) {
       return false;
     }

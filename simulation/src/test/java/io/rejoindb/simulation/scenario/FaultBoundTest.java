@@ -93,27 +93,30 @@ class FaultBoundTest {
     assertThatThrownBy(script::requireWrite).isInstanceOf(BeyondFaultBound.class);
   }
 
-  /** This is why a commit with the declared generation as a voter does not repair the member. */
+  /** A and B are the only damaged members, so the write on A, B and E must survive. */
   @Test
-  void declarationOfLiveVoterCountsAsDamage() {
+  void declarationOfLiveVoterEndsWithItsHolders() {
     Member declared = group.scheduler().listMembers().getLast();
     script.dropMessages((sender, recipient, _) ->
         (sender.name().value() + recipient.name()).matches("E[BCD]|[BCD]E"));
     group.environment().loop().runFor(3 * EventLoop.SECOND);
     group.operator().declareLost(declared, member -> !member.toString().equals("A"));
+    assertThat(listDamagedNames()).containsExactly("E");
     script.requireWrite();
     script.settle();
-    assertThat(listDamagedNames()).containsExactly("E");
+    assertThat(listDamagedNames()).isEmpty();
 
     var backups = script.copyVolumes("AB");
     script.cutPower("CD");
     script.requireWrite();
     script.cutPower("ABE");
-    group.checkers().faultBound().tolerateExcess();
     script.startOn(backups);
     script.restart("CD");
 
-    assertThatThrownBy(script::requireWrite).hasMessageStartingWith("AcknowledgedWritesSurvive");
+    script.requireRefusal();
+    script.heal();
+    script.restart("E");
+    script.requireConvergence();
   }
 
   private List<String> listDamagedNames() {
