@@ -49,6 +49,8 @@ final class DemoCommand implements Callable<Integer> {
   @Mixin PlanOptions plan;
   @Mixin ReportOptions report;
 
+  private volatile boolean isStopping;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterLayout layout = layoutOptions.createLayout(groupCount);
@@ -83,7 +85,7 @@ final class DemoCommand implements Callable<Integer> {
             .warmUp(WARM_UP)
             .build();
     ChurnRun.Report result =
-        new ChurnRun(cluster, report::printProgress)
+        new ChurnRun(cluster, this::printProgressUnlessStopping)
             .run(load, plan.createPlan(cluster), plan.getDuration());
     var json = result.toJson();
     json.put("seed", plan.seed);
@@ -91,7 +93,15 @@ final class DemoCommand implements Callable<Integer> {
     return result.isSuccess();
   }
 
+  /** After Ctrl-C the scheduler would report the processes that the cleanup kills as problems. */
+  private void printProgressUnlessStopping(String line) {
+    if (!isStopping) {
+      report.printProgress(line);
+    }
+  }
+
   private void cleanUp(LocalCluster cluster, Path directory) throws IOException {
+    isStopping = true;
     cluster.close();
     if (keepFiles) {
       report.printProgress("The logs, volumes and history are in " + directory + ".");
