@@ -5,14 +5,20 @@ import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
  * The threads for reads that may block on the disk. They start on demand and end when idle. Scans
- * have their own, so that they cannot hold up reads by key. A connection has one task at most.
+ * and prefetches have their own, so that they cannot hold up reads by key. A connection has one
+ * task at most.
  */
 final class ReadWorkers {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
 
   private final ForkJoinPool lookupPool = createPool("read-worker", THREAD_COUNT);
+  private final ForkJoinPool prefetchPool = createPool("prefetch-worker", THREAD_COUNT / 2);
   private final ForkJoinPool scanPool = createPool("scan-worker", THREAD_COUNT / 2);
+
+  void executePrefetch(Runnable task) {
+    prefetchPool.execute(task);
+  }
 
   void execute(boolean isScan, Runnable task) {
     (isScan ? scanPool : lookupPool).execute(task);

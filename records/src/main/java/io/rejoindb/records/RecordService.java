@@ -63,7 +63,7 @@ public final class RecordService {
     RocksStateStore current = requireNonNull(store, "the store is not open");
     current.setCacheEnabled(true);
     WriteExecutor executor =
-        new WriteExecutor(session, port, current, options, this::reportFailure);
+        new WriteExecutor(session, port, current, readWorkers, options, this::reportFailure);
     activeSession =
         new ActiveSession(session, current, executor, new ReadBarrier(session, port, current));
     executor.start();

@@ -114,6 +114,11 @@ public final class Request {
     return requireNonNull(outcome == Outcome.REPLIED ? reply : null, "the request has no reply");
   }
 
+  byte @Nullable [] findFirstKey() {
+    int index = command.getKeyPositions().first();
+    return index == 0 ? null : arguments[index];
+  }
+
   boolean isScan() {
     return command.isScan();
   }

@@ -30,6 +30,9 @@ final class WriteExecutor {
 
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
+  /** With less than this queued, the executor would get to a request before a worker does. */
+  private static final long PREFETCH_BACKLOG_BYTES = 16 << 10;
+
   /** Expired keys are deleted this long after the first one is due, to share a log entry. */
   private static final long EXPIRY_DELAY_MILLIS = 50;
 
@@ -38,6 +41,8 @@ final class WriteExecutor {
   private final RocksStateStore store;
   private final RecordOptions options;
   private final Consumer<Throwable> failureHandler;
+
+  private final Prefetcher prefetcher;
   private final WriteQueue queue;
   private final Thread thread;
   private final AtomicInteger uncommittedCount = new AtomicInteger();
@@ -56,6 +61,7 @@ final class WriteExecutor {
       ServingSession session,
       ServingPort port,
       RocksStateStore store,
+      ReadWorkers workers,
       RecordOptions options,
       Consumer<Throwable> failureHandler) {
     this.session = session;
@@ -63,6 +69,7 @@ final class WriteExecutor {
     this.store = store;
     this.options = options;
     this.failureHandler = failureHandler;
+    prefetcher = new Prefetcher(store, workers);
     queue = new WriteQueue(options);
     overlay = new RowOverlay(store.getLatestRows());
     thread = Thread.ofPlatform().name("write-executor").daemon().unstarted(this::run);
@@ -73,6 +80,9 @@ final class WriteExecutor {
   }
 
   void submitJob(WriteJob job) {
+    if (queue.getQueuedBytes() >= PREFETCH_BACKLOG_BYTES) {
+      prefetcher.prefetchRecords(job.requests());
+    }
     queue.addJob(job);
     LockSupport.unpark(thread);
   }

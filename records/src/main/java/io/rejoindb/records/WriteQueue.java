@@ -37,6 +37,10 @@ final class WriteQueue {
     return job;
   }
 
+  long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
   boolean isEmpty() {
     return jobs.isEmpty();
   }

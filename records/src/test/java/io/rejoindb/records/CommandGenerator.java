@@ -82,13 +82,15 @@ final class CommandGenerator {
           .lines()
           .toList();
 
+  static final String KEYS = "{t}a|{t}b|{t}c|{t}ab|{t}\u00ff|{t}[x]";
+
   private static final String NUMBERS =
       "0|1|-1|7|-0|+1|01|1.5|-0.1|0.1|0.2|3.0e3|1e-20|5.|.5|1e300|inf|nan|x||9223372036854775807"
           + "|-9223372036854775808|9223372036854775808|123456789.123456789";
 
   private static final Map<String, String> CHOICES =
       Map.ofEntries(
-          Map.entry("key", "{t}a|{t}b|{t}c|{t}ab|{t}\u00ff|{t}[x]"),
+          Map.entry("key", KEYS),
           Map.entry("pair", "key value"),
           Map.entry("field", "f|g|h||f1|f77"),
           Map.entry("number", NUMBERS),

@@ -28,7 +28,8 @@ class ValkeyDifferentialTest extends ServingFixture {
       Map.of("TTL", 60L, "EXPIRETIME", 60L, "PTTL", 60_000L, "PEXPIRETIME", 60_000L);
 
   static LongStream getSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("rejoindb.differential.seeds", 3));
+    return LongStream.iterate(Long.getLong("rejoindb.differential.first", 1), seed -> seed + 1)
+        .limit(Long.getLong("rejoindb.differential.seeds", 3));
   }
 
   @ParameterizedTest
@@ -38,14 +39,21 @@ class ValkeyDifferentialTest extends ServingFixture {
     Map<String, String> differences = new TreeMap<>();
     try (ValkeyServer valkey = ValkeyServer.start(directory.resolve("valkey"))) {
       for (int index = 0; index < COMMAND_COUNT; index++) {
+        // A new leader deletes expired keys at once, so its clock must be right beforehand.
+        leader.timeMillis.set(System.currentTimeMillis());
+        follower.timeMillis.set(leader.timeMillis.get());
         if (index % 1000 == 999) {
           failOver();
         }
-        leader.timeMillis.set(System.currentTimeMillis());
+
         String command = generator.drawCommand();
         String name = command.split(" ", 2)[0];
         // Writes then run on the overlay, and reads on the store.
         leader.setApplyHeld(index % 2 == 0 && CommandTable.find(splitWords(name)[0]).isWrite());
+        if (name.equals("DBSIZE")) {
+          // Valkey counts the keys of an MSETEX with a time in the past until they are looked up.
+          valkey.execute(splitWords("EXISTS " + CommandGenerator.KEYS.replace('|', ' ')));
+        }
         Reply expected = valkey.execute(splitWords(command));
         Reply actual = client.execute(splitWords(command));
         if (!areEquivalent(name, expected, actual)) {

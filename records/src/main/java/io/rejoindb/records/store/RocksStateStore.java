@@ -165,7 +165,7 @@ public final class RocksStateStore implements StateStore {
     return new RowReader() {
       @Override
       public byte @Nullable [] getValue(RowKey key) {
-        return source.readValue(latestOptions, key, visibleSequence.get());
+        return source.readValue(latestOptions, key, visibleSequence.get(), false);
       }
 
       @Override
@@ -173,6 +173,11 @@ public final class RocksStateStore implements StateStore {
         return source.openCursor(null, range, order);
       }
     };
+  }
+
+  /** Loads a row into the cache, even if that is full. The caller holds a lease. */
+  public void prefetchRow(RowKey key) {
+    source.readValue(latestOptions, key, visibleSequence.get(), true);
   }
 
   /** Returns the present state, or null if the store is closed. */

@@ -60,8 +60,11 @@ final class RowCache {
     return ring.readVersion(position, key.bytes().length, sequence);
   }
 
-  /** Offers the value that {@code key} had at {@code sequence}. Never waits for the lock. */
-  void offerValue(RowKey key, byte @Nullable [] value, long sequence) {
+  /**
+   * Offers the value that {@code key} had at {@code sequence}. Never waits for the lock. A
+   * prefetched value is about to be read, so it is admitted even if the cache is full.
+   */
+  void offerValue(RowKey key, byte @Nullable [] value, long sequence, boolean isPrefetch) {
     if (!isCacheable(key, value) || !lock.tryLock()) {
       return;
     }
@@ -74,7 +77,7 @@ final class RowCache {
       long validFrom = current.writeSequences[hash & (STRIPE_COUNT - 1)];
       if (validFrom <= sequence
           && current.index.findPosition(key, hash) == 0
-          && shouldAdmit(current, hash)) {
+          && (shouldAdmit(current, hash) || isPrefetch)) {
         ByteBuffer content = value == null ? null : ByteBuffer.wrap(value);
         long position = ring.appendVersion(validFrom, 0, key.bytes(), content, capacityBytes);
         current.index.replacePosition(hash, 0, position);

@@ -26,7 +26,7 @@ public final class RowSnapshot implements RowReader, AutoCloseable {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    return source.readValue(options, key, sequence);
+    return source.readValue(options, key, sequence, false);
   }
 
   @Override

@@ -11,14 +11,14 @@ import org.rocksdb.WriteOptions;
 /** RocksDB with the two structures that speed up reading it. */
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
-  byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
+  byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence, boolean isPrefetch) {
     VersionRing.Version cached = cache.findVersion(key, sequence);
     if (cached != null) {
       return cached.value();
     }
     try {
       byte[] value = database.get(options, key.bytes());
-      cache.offerValue(key, value, sequence);
+      cache.offerValue(key, value, sequence, isPrefetch);
       return value;
     } catch (RocksDBException failure) {
       throw RocksFailures.translateUnchecked(failure);

@@ -27,7 +27,7 @@ class RowCacheTest {
 
   @Test
   void readerSeesOnlyTheValueAtItsSequenceNumber() {
-    cache.offerValue(KEY, OLD_VALUE, 5);
+    cache.offerValue(KEY, OLD_VALUE, 5, false);
     beginWrite(10, RowChange.delete(KEY), RowChange.put(KEY, NEW_VALUE));
     assertThat(cache.findVersion(KEY, 9).value()).isEqualTo(OLD_VALUE);
     assertThat(cache.findVersion(KEY, 11).value()).isEqualTo(NEW_VALUE);
@@ -48,16 +48,16 @@ class RowCacheTest {
     if (kind.equals("disabled")) {
       cache.reset(true);
     }
-    cache.offerValue(KEY, OLD_VALUE, 9);
+    cache.offerValue(KEY, OLD_VALUE, 9, false);
     assertThat(cache.findVersion(KEY, 10)).isNull();
-    cache.offerValue(KEY, NEW_VALUE, 10);
+    cache.offerValue(KEY, NEW_VALUE, 10, false);
     assertThat(cache.findVersion(KEY, 10).value()).isEqualTo(NEW_VALUE);
     assertThat(cache.findVersion(KEY, 9)).isNull();
   }
 
   @Test
   void forgetsAWriteThatFailed() {
-    cache.offerValue(KEY, OLD_VALUE, 5);
+    cache.offerValue(KEY, OLD_VALUE, 5, false);
     beginWrite(10, RowChange.put(KEY, NEW_VALUE));
     cache.clear();
     assertThat(cache.findVersion(KEY, 10)).isNull();
@@ -65,7 +65,7 @@ class RowCacheTest {
 
   @Test
   void dropsARowThatBecomesTooLarge() {
-    cache.offerValue(KEY, OLD_VALUE, 5);
+    cache.offerValue(KEY, OLD_VALUE, 5, false);
     beginWrite(10, RowChange.put(KEY, new byte[1 << 20]));
     assertThat(cache.findVersion(KEY, 10)).isNull();
   }
@@ -74,8 +74,8 @@ class RowCacheTest {
   void staysWithinItsCapacity() {
     List<RowKey> keys = IntStream.range(0, 5000).mapToObj(RowCacheTest::createKey).toList();
     for (RowKey key : keys) {
-      cache.offerValue(key, new byte[1024], 5);
-      cache.offerValue(key, new byte[1024], 5);
+      cache.offerValue(key, new byte[1024], 5, false);
+      cache.offerValue(key, new byte[1024], 5, false);
     }
     assertThat(keys.stream().filter(key -> cache.findVersion(key, 5) != null).count())
         .isBetween(500L, 1024L);
@@ -97,7 +97,7 @@ class RowCacheTest {
         CompletableFuture.runAsync(readRepeatedly, task -> new Thread(task).start());
     for (int step = 0; step < 100_000; step++) {
       int id = step % 100;
-      cache.offerValue(createKey(id), createValue(id), sequence.incrementAndGet());
+      cache.offerValue(createKey(id), createValue(id), sequence.incrementAndGet(), false);
     }
     sequence.set(-1);
     reader.join();
