@@ -49,3 +49,7 @@ cold restart in the plan and a load average near 47 on 32 cores. In the first ru
 average 85, recovery without a lost member took 10 to 19 s in four of six cases, against a limit of 10 s.
 The logs showed processes starved for longer than the election timeout every second or so, and new
 leaders stepping down. The limit was left as it is.
+
+With the AOT cache, all six cases passed in one run, and five in the next. The sixth took 11.6 s: the
+recovery's leader stepped down 300 ms after its election, for lack of acknowledgements from slow peers, and
+the second attempt waited the three-second witness delay again.
