@@ -1,0 +1,37 @@
+# The token table of RJ.ONCE
+
+## Problem
+
+The Java client wraps every write in `RJ.ONCE`, which may cost 10% of write throughput. At 200,000 writes a
+second, ten minutes are 120 million tokens. They must survive failover and snapshots, and be bounded.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A hash table in memory | Rejected by argument: gigabytes, and a rebuild at each failover. |
+| One row for each token | Built, and used for tokens of any form. Each write pays one or two lookups that miss, and an insert on five replicas. |
+| **Sequenced tokens** | A token is a stream id and an increasing number. A number above the stream's highest is new without a lookup, and a stream's results in one log entry share a row. Late numbers fall back to single rows, so the form changes only the cost. |
+
+`RecordBenchmark`, 1 KiB values, 256 requests in flight on each of 8 streams, alternating in one process, on a
+32-core EPYC VM with a load average of 25 to 85. Thousands of requests a second:
+
+| Round | Plain `SET` | Sequenced | One row each |
+| --- | --- | --- | --- |
+| 1 | 93.9 | 79.9 (-15%) | 60.4 (-36%) |
+| 2 | 97.7 | 91.1 (-7%) | 68.7 (-30%) |
+| 3 | 102.5 | 93.7 (-9%) | 64.6 (-37%) |
+
+The first round includes compiling the token code. A client with one request in flight shares no rows, so it
+saves only the lookups; that case was not measured.
+
+## Forgetting
+
+Deleting tokens one by one would double the writes. Tokens are instead keyed by a generation that lasts one
+window; two are kept, and the third is dropped with one range deletion. A generation's age is the sum of the
+leaders' monotonic time, not a wall-clock difference: a failover to a clock that is an hour ahead would
+otherwise forget every token at the moment when clients retry. Time without a leader is not counted, which
+only lengthens the window. A full table refuses new tokens, because evicting one would break the promise.
+
+A review found that replies stored in shared rows did not count against a request's write limit, so that one
+`MULTI` of large `RJ.ONCE` reads could build a log entry of any size. They count now.
