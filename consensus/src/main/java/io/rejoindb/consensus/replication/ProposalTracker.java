@@ -1,5 +1,8 @@
 package io.rejoindb.consensus.replication;
 
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.History;
+import java.util.Objects;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
@@ -14,7 +17,7 @@ public final class ProposalTracker {
   /** How many election timeouts a former leader waits to learn an outcome. */
   private static final int OUTCOME_TIMEOUT = 4;
 
-  private record Proposal(LogPosition position, ProposalCallback callback) {}
+  private record Proposal(@Nullable History history, LogPosition position, ProposalCallback callback) {}
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
@@ -28,7 +31,7 @@ public final class ProposalTracker {
   }
 
   public void add(LogPosition position, ProposalCallback callback) {
-    proposals.addLast(new Proposal(position, callback));
+    proposals.addLast(new Proposal(context.getHistory(), position, callback));
   }
 
   public void onLeadershipEnded(Term term) {
@@ -39,7 +42,10 @@ public final class ProposalTracker {
   public void flush() {
     while (!proposals.isEmpty()) {
       LogPosition position = proposals.getFirst().position();
-      if (log.getCommitIndex().isAtLeast(position.index())) {
+      if (!Objects.equals(proposals.getFirst().history(), context.getHistory())) {
+        // What a forced history commits says nothing about the history that the client wrote to.
+        proposals.removeFirst().callback().onOutcomeUnknown();
+      } else if (log.getCommitIndex().isAtLeast(position.index())) {
         completeCommittedIndex(proposals.removeFirst());
       } else if (log.getCommitPosition().term().isAfter(position.term())) {
         proposals.removeFirst().callback().onNotApplied();
