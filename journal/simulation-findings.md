@@ -1,7 +1,7 @@
 # What the simulator found in the protocol
 
-No seed has broken a safety invariant within the fault bound. It found three states that a group never
-left, and scripting found one error in the wording of the bound.
+No seed has broken a safety invariant within the fault bound. Seeds found three states that a group never
+left and one wrong outcome after `force-recover`. Scripting found one error in the wording of the bound.
 
 ## A witness behind a placeholder never got a position
 
@@ -42,11 +42,20 @@ members. The recovery takes the declaration for E's report, and the write is los
 The code was not changed: a declaration is the operator's word that the member will not acknowledge
 anything again. The bound now says that such a member stays damaged until it has a new generation.
 
+## A forced history answered a write of its predecessor
+
+A deposed leader keeps its pending proposals for a while, to learn their outcomes. If the operator ran
+`force-recover` on it in that time, the new history committed them and the clients got acknowledgements
+under the old history, which had committed other entries at those indexes. One of 21,257 seeds with
+forced recoveries did this, and only after the mix was changed to wipe a majority first: before that,
+300 of 50,000 seeds had a forced recovery at all. Such proposals now have an unknown outcome. Kept as
+`FORCE_RECOVERY_WITH_PENDING_WRITE`.
+
 ## Forced recoveries that do not see each other
 
 An interrupted `force-recover`, followed by another while the first one's member is down, leaves sibling
-histories. The group then refuses with `OTHER_HISTORY`, and `force-recover` is rejected too if no history
-has a majority of usable members. That is safe and was left as it is. The operator has to pick a history
+histories. One such volume is enough to make a later recovery refuse with `OTHER_HISTORY`, and
+`force-recover` is rejected too if no history has a majority of usable members. That is safe and was left as it is. The operator has to pick a history
 and give the other members empty volumes, and the simulator's operator now does.
 
 ## The core's refinements

@@ -46,8 +46,8 @@ down. The second column adds faults that do those in sequence, loss of entries b
 wait for a leader before some faults. They were added together and not measured one by one. A seed went
 from 2,700 to 4,900 events and from 11 to about 21 ms, which the table justifies.
 
-The last three rows are the honest limit of random search here. Scripts catch them, and all the other
-mutants, in 20 of 20 timing variations. `MutationTest` also keeps some mutants on random seeds, so that
+The last three rows are the honest limit of random search here. Scripts caught them, and the twelve other
+mutants of that time, in 20 of 20 timing variations. `MutationTest` also keeps some mutants on random seeds, so that
 a change which weakens the mix fails.
 
 ## Mutants without switches
@@ -68,5 +68,5 @@ M can reach a quorum implies the same condition.
   commit, so its queue grew without end. The core was not at fault.
 - Starting both members of every attempted replacement when the faults stop pushed 135 of about 12,000
   bounded seeds over the bound. A counter for that case showed it. It is now 34 of 40,082.
-- A quarter of the CPU time was in recovery's assessment, most of it choosing the same reporter for a
+- A third of the CPU time was in recovery's assessment, over half of it choosing the same reporter for a
   seat again and again. `Evidence` now remembers the choice. The gain was not timed by itself.

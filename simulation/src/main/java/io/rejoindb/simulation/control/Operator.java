@@ -71,9 +71,10 @@ public final class Operator {
 
   /**
    * Gives an empty volume to each member that holds a history unrelated to the best one. Forced
-   * recoveries that did not see each other leave such histories, and no replica chooses among them.
+   * recoveries that did not see each other leave such histories, and no replica chooses among them. Returns whether there was any.
    */
-  public void detachOtherHistories() {
+  public boolean detachOtherHistories() {
+ boolean detached = false;
     History best = findMostUpToDateCore().map(core -> core.getStorage().getHistory()).orElse(null);
     for (ReplicaProcess process : cluster.listProcesses()) {
       CoreHost core = process.getCore();
@@ -81,9 +82,7 @@ public final class Operator {
       if (best != null && history != null && history.isUnrelatedTo(best)) {
         process.crash(ExitCause.KILLED);
         scheduler.start(process.getMember(), cluster.createVolume());
-        scheduler.publishAddress(process.getMember());
-      }
-    }
+        scheduler.publishAddress(process.getMember()); detached = true; } } return detached;
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */

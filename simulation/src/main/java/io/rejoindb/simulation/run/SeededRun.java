@@ -72,7 +72,7 @@ public final class SeededRun {
     return verdict;
   }
 
-  /** The operator acts only beyond the fault bound, where a group may refuse for good. */
+  /** The operator acts only beyond the fault bound, or on what a forced recovery left behind. */
   private Verdict waitForConvergence() {
     Verdict verdict = Verdict.CONVERGED;
     long deadline = environment.loop().getTime() + CONVERGENCE_TIMEOUT;
@@ -80,8 +80,7 @@ public final class SeededRun {
       if (environment.loop().getTime() > deadline) {
         throw convergence.createViolation();
       }
-      if (group.checkers().faultBound().isExceeded()) {
-        group.operator().detachOtherHistories();
+      if (group.operator().detachOtherHistories()) { verdict = Verdict.CONVERGED_AFTER_FORCE; } else if (group.checkers().faultBound().isExceeded()) {
         if (!group.operator().forceRecover()) {
           return Verdict.ALL_LOGS_LOST;
         }

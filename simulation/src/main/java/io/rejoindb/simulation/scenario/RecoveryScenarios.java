@@ -1,5 +1,7 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -146,6 +148,19 @@ final class RecoveryScenarios {
     script.startOn(backups);
     script.restart("C");
     script.requireRefusal();
+  }
+
+  /** A leader's write is still pending when its two followers are wiped and it forces a recovery. */
+  static void forceRecoveryWithPendingWrite(Script script) {
+    script.listProcesses("BC").forEach(process -> process.crash(ExitCause.KILLED)); ClientRequest write = script.submitWrites().getFirst();
+    script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
+    script.startEmpty("BC");
+    script.settle();
+    script.getGroup().operator().forceRecover();
+    script.requireWrite();
+    script.check(
+        "the pending write has an unknown outcome",
+        write.getOutcome() == ClientRequest.Outcome.WRITE_OUTCOME_UNKNOWN);
   }
 
   /** Beyond the bound: all five volumes are restored, and only other groups know better. */

@@ -71,8 +71,7 @@ class MutationTest {
         List.of(
             new Patch(
                 "consensus.replication.ProposalTracker",
-                "proposals.removeFirst().callback().onOutcomeUnknown();",
-                "proposals.removeFirst().callback().onNotApplied();")),
+                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onOutcomeUnknown();", "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onNotApplied();")),
         "NotAppliedWritesNeverCommit");
   }
 
