@@ -1,9 +1,7 @@
 package io.rejoindb.consensus.replication;
 
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.model.History;
-import java.util.Objects;
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -11,13 +9,16 @@ import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each proposal its outcome, also after this process has stopped leading. */
 public final class ProposalTracker {
   /** How many election timeouts a former leader waits to learn an outcome. */
   private static final int OUTCOME_TIMEOUT = 4;
 
-  private record Proposal(@Nullable History history, LogPosition position, ProposalCallback callback) {}
+  private record Proposal(
+      @Nullable History history, LogPosition position, ProposalCallback callback) {}
 
   private final ReplicaContext context;
   private final ReplicatedLog log;

@@ -71,10 +71,11 @@ public final class Operator {
 
   /**
    * Gives an empty volume to each member that holds a history unrelated to the best one. Forced
-   * recoveries that did not see each other leave such histories, and no replica chooses among them. Returns whether there was any.
+   * recoveries that did not see each other leave such histories, and no replica chooses among them.
+   * Returns whether there was any.
    */
   public boolean detachOtherHistories() {
- boolean detached = false;
+    boolean detached = false;
     History best = findMostUpToDateCore().map(core -> core.getStorage().getHistory()).orElse(null);
     for (ReplicaProcess process : cluster.listProcesses()) {
       CoreHost core = process.getCore();
@@ -82,7 +83,11 @@ public final class Operator {
       if (best != null && history != null && history.isUnrelatedTo(best)) {
         process.crash(ExitCause.KILLED);
         scheduler.start(process.getMember(), cluster.createVolume());
-        scheduler.publishAddress(process.getMember()); detached = true; } } return detached;
+        scheduler.publishAddress(process.getMember());
+        detached = true;
+      }
+    }
+    return detached;
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */

@@ -80,7 +80,9 @@ public final class SeededRun {
       if (environment.loop().getTime() > deadline) {
         throw convergence.createViolation();
       }
-      if (group.operator().detachOtherHistories()) { verdict = Verdict.CONVERGED_AFTER_FORCE; } else if (group.checkers().faultBound().isExceeded()) {
+      if (group.operator().detachOtherHistories()) {
+        verdict = Verdict.CONVERGED_AFTER_FORCE;
+      } else if (group.checkers().faultBound().isExceeded()) {
         if (!group.operator().forceRecover()) {
           return Verdict.ALL_LOGS_LOST;
         }

@@ -1,10 +1,10 @@
 package io.rejoindb.simulation.scenario;
 
-import io.rejoindb.simulation.host.ExitCause;
-import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,9 +150,12 @@ final class RecoveryScenarios {
     script.requireRefusal();
   }
 
-  /** A leader's write is still pending when its two followers are wiped and it forces a recovery. */
+  /**
+   * A leader's write is still pending when its two followers are wiped and it forces a recovery.
+   */
   static void forceRecoveryWithPendingWrite(Script script) {
-    script.listProcesses("BC").forEach(process -> process.crash(ExitCause.KILLED)); ClientRequest write = script.submitWrites().getFirst();
+    script.listProcesses("BC").forEach(process -> process.crash(ExitCause.KILLED));
+    ClientRequest write = script.submitWrites().getFirst();
     script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
     script.startEmpty("BC");
     script.settle();

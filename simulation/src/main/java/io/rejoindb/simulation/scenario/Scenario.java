@@ -29,7 +29,7 @@ public enum Scenario {
   CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, RecoveryScenarios::forceRecoveryWithPendingWrite),
-ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
+  ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
   ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),
   LOSE_POWER_BEFORE_FSYNC(3, 0, QuorumScenarios::losePowerBeforeFsync),
   READ_FROM_DEPOSED_LEADER(5, 0, QuorumScenarios::readFromDeposedLeader),

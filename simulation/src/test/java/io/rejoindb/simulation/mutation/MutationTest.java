@@ -71,7 +71,8 @@ class MutationTest {
         List.of(
             new Patch(
                 "consensus.replication.ProposalTracker",
-                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onOutcomeUnknown();", "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onNotApplied();")),
+                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onOutcomeUnknown();",
+                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onNotApplied();")),
         "NotAppliedWritesNeverCommit");
   }
 
@@ -96,6 +97,7 @@ class MutationTest {
 
     assertThat(
             LongStream.range(0, MAX_SEED_COUNT)
+                .parallel()
                 .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS, seed))
                 .anyMatch(WRONG_ANSWERS::contains))
         .isTrue();
@@ -114,6 +116,7 @@ class MutationTest {
 
     assertThat(
             LongStream.range(0, MAX_SEED_COUNT)
+                .parallel()
                 .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed))
                 .anyMatch(invariant::equals))
         .as("one of %d seeds breaks %s", MAX_SEED_COUNT, invariant)
