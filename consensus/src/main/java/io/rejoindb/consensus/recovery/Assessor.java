@@ -77,7 +77,10 @@ final class Assessor {
       }
     }
     boolean mayUseWitness =
-        context.timers.isDue(context.leaderContact.getLossTime() + context.timing.witnessDelay());
+        evidence.listMissingMembers().stream()
+            .allMatch(name ->
+                context.timers.isDue(
+                    context.peers.getLastHeardTime(name) + context.timing.witnessDelay()));
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
     for (Watermark watermark : watermarks.values()) {
       if (obstacle == null) {

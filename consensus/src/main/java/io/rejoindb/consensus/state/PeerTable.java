@@ -38,6 +38,7 @@ public final class PeerTable {
   private final Timers timers;
   private final Timing timing;
   private final Map<Peer, Connection> connections = new LinkedHashMap<>();
+  private final Map<MemberName, Long> departureTimes = new HashMap<>();
   private final Map<MemberName, Generation> goneGenerations = new HashMap<>();
 
   PeerTable(Timers timers, Timing timing) {
@@ -50,7 +51,18 @@ public final class PeerTable {
   }
 
   public void removePeer(Peer peer) {
-    connections.remove(peer);
+    Connection removed = connections.remove(peer);
+    if (removed != null) {
+      departureTimes.merge(peer.name(), removed.lastHeardTime, Math::max);
+    }
+  }
+
+  /** Returns when a process of {@code name} was last heard, or 0 if none has been. */
+  public long getLastHeardTime(MemberName name) {
+    return connections.entrySet().stream()
+        .filter(entry -> entry.getKey().name().equals(name))
+        .mapToLong(entry -> entry.getValue().lastHeardTime)
+        .reduce(departureTimes.getOrDefault(name, 0L), Math::max);
   }
 
   /** Notes a message from {@code peer}, and returns whether it is connected. */
