@@ -117,11 +117,6 @@ public final class Volume implements ImageProvider, Closeable {
     return root.getCorruption();
   }
 
-  /** Returns the size of the log's segments. */
-  public long getLogSizeBytes() {
-    return data.log().getSizeBytesFrom(LogIndex.ZERO);
-  }
-
   public void saveState(DurableState state) throws IOException {
     root.saveState(state);
   }

@@ -1,7 +1,6 @@
 package io.rejoindb.storage;
 
 import static io.rejoindb.storage.Fixtures.BLOCK;
-import static io.rejoindb.storage.Fixtures.SMALL;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
 import static io.rejoindb.storage.Fixtures.createPosition;
@@ -188,7 +187,7 @@ class VolumeTest {
     assertThat(subject.readFrom(1)).hasSize(50);
     subject.commitEach(createEntries(1, 51, 120, 100));
     assertThat(subject.readFrom(1)).isEmpty();
-    assertThat(subject.volume.getLogSizeBytes()).isGreaterThanOrEqualTo(SMALL.maxPinnedBytes());
+    assertThat(subject.readFrom(65)).hasSize(56);
   }
 
   private void assertRefusedAndUnchanged(VolumeOwner claimant, String reason) throws IOException {

@@ -1,5 +1,6 @@
 package io.rejoindb.storage.disk;
 
+import io.rejoindb.storage.disk.Disk.OpenMode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -83,11 +84,6 @@ public final class LocalDisk implements Disk, AutoCloseable {
     } catch (NoSuchFileException missing) {
       throw new IOException("volume " + directory + " was renamed or removed", missing);
     }
-  }
-
-  /** Returns the number of bytes that can still be written to the volume's file system. */
-  public long getUsableBytes() {
-    return resolve(ROOT).toFile().getUsableSpace();
   }
 
   @Override
