@@ -47,7 +47,9 @@ public final class GroupAnalysis {
     int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
     boolean healthy =
         members.stream().allMatch(member -> member.state().isProvenVoter())
-            && spareCount == fullSpareCount;
+            && spareCount == fullSpareCount
+            && listFullDisks().isEmpty();
+    Explanation explanation = addFullDisks(explainSpareVoters(spareCount));
     return new GroupStatus(
         view.group(),
         true,
@@ -58,10 +60,8 @@ public final class GroupAnalysis {
         healthy,
         List.of(),
         null,
-        spareCount > 0
-            ? "It serves, with " + StatusText.formatCount(spareCount, "spare voter") + "."
-            : "It serves, but has no spare voter: one more failure stops it.",
-        spareCount > 0 ? "" : "Restart none of its voters until another member has rejoined.",
+        explanation.reason(),
+        explanation.advice(),
         view.layout().getSlotRange(view.group()).toString(),
         leader.core().commitPosition().index(),
         members);
@@ -69,7 +69,7 @@ public final class GroupAnalysis {
 
   private GroupStatus analyzeUnavailable() {
     RecoveryObstacle obstacle = findObstacle().orElse(null);
-    Explanation explanation = explainObstacle(obstacle);
+    Explanation explanation = addFullDisks(explainObstacle(obstacle));
     return new GroupStatus(
         view.group(),
         false,
@@ -89,6 +89,38 @@ public final class GroupAnalysis {
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),
         members);
+  }
+
+  private static Explanation explainSpareVoters(int spareCount) {
+    if (spareCount > 0) {
+      return new Explanation(
+          "It serves, with " + StatusText.formatCount(spareCount, "spare voter") + ".", "");
+    }
+    return new Explanation(
+        spareCount == 0
+            ? "It serves, but has no spare voter: one more failure stops it."
+            : "It has a leader, but too few working voters for a quorum, so writes wait.",
+        "Restart none of its voters until another member has rejoined.");
+  }
+
+  /** A full disk replaces any other advice: its member may have no core to report a volume. */
+  private Explanation addFullDisks(Explanation explanation) {
+    List<MemberName> names = listFullDisks();
+    return names.isEmpty()
+        ? explanation
+        : new Explanation(
+            explanation.reason()
+                + " Members with a full disk: "
+                + StatusText.formatNames(names)
+                + ".",
+            "Free space on those volumes, or enlarge them. No restart is needed.");
+  }
+
+  private List<MemberName> listFullDisks() {
+    return members.stream()
+        .map(MemberStatus::name)
+        .filter(name -> view.getObservation(name).isDiskFull())
+        .toList();
   }
 
   /** Returns the obstacle of the data member with the best log that has one of its own. */

@@ -1,5 +1,7 @@
 package io.rejoindb.admin.status;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -34,7 +36,9 @@ final class MemberAnalysis {
         observation.address(),
         verdict.state(),
         seat.generation() == null ? null : seat.generation().number(),
-        verdict.reason(),
+        observation.isDiskFull()
+            ? explainProcessState(requireNonNull(observation.status()))
+            : verdict.reason(),
         seat.isWitness(),
         lag);
   }
@@ -53,7 +57,7 @@ final class MemberAnalysis {
               + ". Restart it on its own volume or on an empty one, and keep the refused volume.");
     }
     if (core == null) {
-      return new Verdict(MemberState.UNPROVEN, explainMissingCore(process));
+      return new Verdict(MemberState.UNPROVEN, explainProcessState(process));
     }
     Report report = core.report();
     if (process.snapshotCopy() != null && !report.has(Report.Flag.PROVEN)) {
@@ -87,7 +91,7 @@ final class MemberAnalysis {
         .formatted(observation.failure());
   }
 
-  private static String explainMissingCore(ProcessStatus process) {
+  private static String explainProcessState(ProcessStatus process) {
     return switch (process.state()) {
       case WAITING_FOR_LOCK ->
           "It waits for its volume's lock: "

@@ -26,6 +26,10 @@ public record Observation(
     return new Observation(name, null, null, "the address file does not list it");
   }
 
+  public boolean isDiskFull() {
+    return status != null && status.state() == ProcessStatus.State.DISK_FULL;
+  }
+
   public Optional<ReplicaStatus> findCore(GroupId group) {
     return status == null ? Optional.empty() : status.findCore(group);
   }
