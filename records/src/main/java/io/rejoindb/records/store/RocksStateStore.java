@@ -177,7 +177,9 @@ public final class RocksStateStore implements StateStore {
 
   /** Loads a row into the cache, even if that is full. The caller holds a lease. */
   public void prefetchRow(RowKey key) {
-    source.readValue(latestOptions, key, visibleSequence.get(), true);
+    if (!source.cache().containsKey(key)) {
+      source.readValue(latestOptions, key, visibleSequence.get(), true);
+    }
   }
 
   /** Returns the present state, or null if the store is closed. */

@@ -60,12 +60,23 @@ final class RowCache {
     return ring.readVersion(position, key.bytes().length, sequence);
   }
 
+  /** Returns whether any version of {@code key} is cached. It copies no value. */
+  boolean containsKey(RowKey key) {
+    Tables current = tables;
+    return current != null && current.index.findPosition(key, key.hashCode()) != 0;
+  }
+
   /**
-   * Offers the value that {@code key} had at {@code sequence}. Never waits for the lock. A
-   * prefetched value is about to be read, so it is admitted even if the cache is full.
+   * Offers the value that {@code key} had at {@code sequence}. A prefetched value is about to be
+   * read, so it is admitted even if the cache is full; any other is dropped if the lock is held.
    */
   void offerValue(RowKey key, byte @Nullable [] value, long sequence, boolean isPrefetch) {
-    if (!isCacheable(key, value) || !lock.tryLock()) {
+    if (!isCacheable(key, value)) {
+      return;
+    }
+    if (isPrefetch) {
+      lock.lock();
+    } else if (!lock.tryLock()) {
       return;
     }
     try {
@@ -83,7 +94,7 @@ final class RowCache {
         current.index.replacePosition(hash, 0, position);
       }
       if (missCount >= GROWTH_MISS_COUNT) {
-        growIfBusy();
+        growIfBusy(current);
       }
     } finally {
       lock.unlock();
@@ -166,12 +177,13 @@ final class RowCache {
     return isRepeated;
   }
 
-  private void growIfBusy() {
+  private void growIfBusy(Tables current) {
     long nowNanos = System.nanoTime();
     if (nowNanos - missWindowStartNanos < TimeUnit.SECONDS.toNanos(1)
         && capacityBytes < maxCapacityBytes) {
       capacityBytes = Math.min(2 * capacityBytes, maxCapacityBytes);
-      reset(true);
+      VersionIndex index = current.index.createLargerCopy(capacityBytes);
+      tables = new Tables(index, current.writeSequences, current.missedHashes);
     }
     missWindowStartNanos = nowNanos;
     missCount = 0;

@@ -21,6 +21,18 @@ final class VersionIndex {
     cells = new AtomicLongArray((int) Long.highestOneBit(capacityBytes / RING_BYTES_PER_CELL));
   }
 
+  /**
+   * Returns a copy that is sized for {@code capacityBytes}. Each set is repeated wherever one of
+   * its keys may now belong; no lookup finds a key in the other copies, which age out.
+   */
+  VersionIndex createLargerCopy(long capacityBytes) {
+    VersionIndex copy = new VersionIndex(ring, capacityBytes);
+    for (int cell = 0; cell < copy.cells.length(); cell++) {
+      copy.cells.setPlain(cell, cells.getPlain(cell & (cells.length() - 1)));
+    }
+    return copy;
+  }
+
   /** Returns the position of the newest version of {@code key}, or 0 if there is none. */
   long findPosition(RowKey key, int hash) {
     int firstCell = getFirstCell(hash);

@@ -81,6 +81,25 @@ class RowCacheTest {
         .isBetween(500L, 1024L);
   }
 
+  @Test
+  void keepsItsRowsAndTheirUpdatesWhileItGrows() {
+    RowCache growing = new RowCache(64 << 20);
+    growing.reset(true);
+    byte[] update = EntryPayload.encodeChanges(List.of(RowChange.put(KEY, NEW_VALUE)));
+    growing.offerValue(KEY, OLD_VALUE, 1, false);
+    for (int id = 0; id < 40_000; id++) {
+      growing.offerValue(createKey(id), new byte[1024], id + 1, true);
+      // Each update moves KEY to the end of the ring, so that it is never the oldest row.
+      growing.beginWrite(new ChangeReader(update, EntryPayload.CHANGES_OFFSET), id + 2);
+      assertThat(growing.findVersion(KEY, id + 2))
+          .extracting(VersionRing.Version::value)
+          .isEqualTo(NEW_VALUE);
+    }
+    assertThat(IntStream.range(0, 40_000).filter(id -> growing.containsKey(createKey(id))).count())
+        .as("rows cached, of which the initial capacity holds under 4,096")
+        .isGreaterThan(4_096);
+  }
+
   /** The ring wraps around about a thousand times under the readers. */
   @Test
   void readersNeverSeeAValueThatIsBeingOverwritten() {
