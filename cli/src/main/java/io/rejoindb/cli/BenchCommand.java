@@ -37,8 +37,8 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class BenchCommand implements Callable<Integer> {
-  private static final int CORES_PER_CLIENT_THREAD = 8;
-  private static final int MAX_DEFAULT_CLIENT_THREAD_COUNT = 4;
+  private static final int CORES_PER_CLIENT_THREAD = 4;
+  private static final int MAX_DEFAULT_CLIENT_THREAD_COUNT = 8;
 
   @Spec CommandSpec spec;
 

@@ -70,6 +70,12 @@ abstract class PeerCommand implements Callable<Integer> {
         description = "SOFAJRaft's applyBatch (default: ${DEFAULT-VALUE}, as in the library).")
     int applyBatch = 32;
 
+    @Option(
+        names = "--connections",
+        paramLabel = "N",
+        description = "Connections, each with two client threads (default: ${DEFAULT-VALUE}).")
+    int connectionCount = 4;
+
     @Override
     String getSystemName() {
       return "SOFAJRaft";
@@ -77,7 +83,8 @@ abstract class PeerCommand implements Callable<Integer> {
 
     @Override
     PeerCluster createCluster(Path directory) throws IOException {
-      return new JraftCluster(System.getProperty("jraft.classPath"), directory, applyBatch);
+      return new JraftCluster(
+          System.getProperty("jraft.classPath"), directory, applyBatch, connectionCount);
     }
   }
 }

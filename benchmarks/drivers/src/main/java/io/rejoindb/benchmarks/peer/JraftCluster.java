@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 
 /** SOFAJRaft with its state in memory: an upper bound for a database built on that library. */
 public final class JraftCluster extends PeerCluster {
-  private static final int CONNECTION_COUNT = 4;
   private static final int STATUS_TIMEOUT_MILLIS = 1_000;
 
   private final String serverClassPath;
@@ -28,13 +27,14 @@ public final class JraftCluster extends PeerCluster {
   private final List<JraftConnection> connections;
 
   /** Starts nothing. */
-  public JraftCluster(String serverClassPath, Path directory, int applyBatch) throws IOException {
+  public JraftCluster(String serverClassPath, Path directory, int applyBatch, int connectionCount)
+      throws IOException {
     super(Path.of(System.getProperty("java.home"), "bin", "java"), directory);
     this.serverClassPath = serverClassPath;
     this.applyBatch = applyBatch;
     List<Address> addresses = MEMBERS.stream().map(this::getAddress).toList();
     connections =
-        Stream.generate(() -> new JraftConnection(addresses)).limit(CONNECTION_COUNT).toList();
+        Stream.generate(() -> new JraftConnection(addresses)).limit(connectionCount).toList();
   }
 
   @Override
@@ -77,6 +77,6 @@ public final class JraftCluster extends PeerCluster {
   }
 
   private void sendAttempt(Call call) {
-    connections.get(ThreadLocalRandom.current().nextInt(CONNECTION_COUNT)).sendAttempt(call);
+    connections.get(ThreadLocalRandom.current().nextInt(connections.size())).sendAttempt(call);
   }
 }
