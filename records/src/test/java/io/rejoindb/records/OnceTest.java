@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static io.rejoindb.records.TestConnection.splitWords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
@@ -101,6 +102,23 @@ class OnceTest extends ServingFixture {
       TestReplica.waitUntil(() -> callOnce(connection, token, "INCR a").equals("2"));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(window.minusMillis(1));
+    }
+  }
+
+  /** The higher token is forgotten first, and with it the row that showed the stream's numbers. */
+  @Test
+  void lateSequencedTokenOutlivesTheHigherOnesOfItsStream() throws IOException {
+    TokenPolicy policy = new TokenPolicy(Duration.ofMillis(500), 1 << 20);
+    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy, 1 << 20)) {
+      TestConnection connection = replica.startServing().connect();
+      assertThat(callOnce(connection, createToken(true, 9), "INCR a")).isEqualTo("1");
+      assertThat(connection.call("RJ.ONCE b marker INCR b")).isEqualTo("1");
+      TestReplica.waitUntil(() -> connection.call("RJ.ONCE b marker INCR b").equals("2"));
+
+      assertThat(callOnce(connection, createToken(true, 5), "INCR a")).isEqualTo("2");
+      replica.stopServing(ProposalCallback::onOutcomeUnknown);
+      replica.startServing();
+      assertThat(callOnce(connection, createToken(true, 5), "INCR a")).isEqualTo("2");
     }
   }
 

@@ -76,17 +76,27 @@ public final class TokenTable {
   public void addResult(byte[] token, TokenResult result) {
     TokenStream stream = findStream(token);
     if (stream != null && getNumber(token) > stream.highestNumber) {
-      if (stream.pendingRun.isEmpty()) {
-        streamsWithPendingRuns.add(stream);
-      }
+      scheduleRun(stream);
       stream.highestNumber = getNumber(token);
       stream.pendingRun.add(new NumberedResult(stream.highestNumber, result));
       metadata.tokenGenerationBytes += (long) Long.BYTES + result.getEncodedSize();
     } else {
+      // A later leader looks for this row only if a run, even an empty one, shows a higher number.
+      if (stream != null && stream.runGeneration != metadata.tokenGeneration) {
+        scheduleRun(stream);
+      }
       overlay.putRow(
           createSingleKey(metadata.tokenGeneration, token),
           result.encode(ByteBuffer.allocate(result.getEncodedSize())).array());
       metadata.tokenGenerationBytes += (long) token.length + result.getEncodedSize();
+    }
+  }
+
+  private void scheduleRun(TokenStream stream) {
+    if (!stream.isRunScheduled) {
+      stream.isRunScheduled = true;
+      stream.runGeneration = metadata.tokenGeneration;
+      streamsWithPendingRuns.add(stream);
     }
   }
 
@@ -119,6 +129,7 @@ public final class TokenTable {
       overlay.putRow(
           createRunKey(metadata.tokenGeneration, stream.id, stream.highestNumber), run.array());
       stream.pendingRun.clear();
+      stream.isRunScheduled = false;
     }
     streamsWithPendingRuns.clear();
 
@@ -148,11 +159,12 @@ public final class TokenTable {
       try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();
-          return new TokenStream(id, ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+          return new TokenStream(
+              id, ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), generation);
         }
       }
     }
-    return new TokenStream(id, -1);
+    return new TokenStream(id, -1, -1);
   }
 
   private @Nullable TokenResult findStoredResult(
@@ -221,9 +233,15 @@ public final class TokenTable {
     /** No token of this stream that is still within its window has a higher number. */
     long highestNumber;
 
-    TokenStream(UUID id, long highestNumber) {
+    /** The latest generation that has a run of this stream, or -1. */
+    long runGeneration;
+
+    boolean isRunScheduled;
+
+    TokenStream(UUID id, long highestNumber, long runGeneration) {
       this.id = id;
       this.highestNumber = highestNumber;
+      this.runGeneration = runGeneration;
     }
   }
 }
