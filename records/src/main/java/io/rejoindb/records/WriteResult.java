@@ -15,6 +15,10 @@ enum WriteResult {
   private static final Reply UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME leadership was lost before the write committed");
 
+  /** Executed again, the read could see a later write of its connection that did commit. */
+  private static final Reply UNKNOWN_READ_ERROR =
+      Reply.error("NOTAPPLIED leadership was lost before the read was confirmed");
+
   /** Gives {@code requests} this result. Must run on their connection's thread. */
   void completeRequests(List<Request> requests) {
     for (Request request : requests) {
@@ -22,8 +26,8 @@ enum WriteResult {
         request.complete(Request.Outcome.REPLIED);
       } else if (this == OVERLOADED) {
         request.completeWithError(OVERLOAD_ERROR);
-      } else if (this == UNKNOWN && request.isWrite()) {
-        request.completeWithError(UNKNOWN_ERROR);
+      } else if (this == UNKNOWN) {
+        request.completeWithError(request.isWrite() ? UNKNOWN_ERROR : UNKNOWN_READ_ERROR);
       } else {
         request.complete(Request.Outcome.NOT_LEADER);
       }

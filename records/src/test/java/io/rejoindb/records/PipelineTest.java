@@ -63,6 +63,19 @@ class PipelineTest extends ServingFixture {
     assertThat(client.call("GET a")).isEqualTo("nil");
   }
 
+  /** The caller submits a NOT_LEADER request again, and the read would then see the write. */
+  @Test
+  void readBeforeAWriteOfUnknownOutcomeIsNotExecutedAgain() {
+    leader.setCommitHeld(true);
+    var replies = client.send("GET a", "SET a 1");
+    waitUntil(() -> leader.getUncommittedCount() == 1);
+
+    failOver();
+    assertThat(formatAll(replies))
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly("NOTAPPLIED", "UNKNOWNOUTCOME");
+  }
+
   @Test
   void readWaitsUntilItsIndexIsApplied() {
     client.call("SET a 1");
