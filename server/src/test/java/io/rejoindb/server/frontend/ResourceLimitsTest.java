@@ -123,6 +123,23 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
+  void sendsLargeRepliesToSlowReaderThatShutDownItsOutput() throws IOException {
+    startLeader();
+    String value = "v".repeat(256 << 10);
+    client.call("SET b " + value);
+    RespSocket observer = server.connect();
+
+    client.send("SET b " + value);
+    client.send(Collections.nCopies(200, "GET b").toArray(String[]::new));
+    client.shutdownOutput();
+    await().until(() -> getReservedBytes(observer) > 8 << 20);
+
+    assertThat(client.receive()).isEqualTo("OK");
+    assertThat(client.receive(200)).allMatch(value::equals);
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
   void freesConnectionsThatCloseWhileTheyMoveOrWait() throws IOException {
     startLeader();
 
