@@ -1,13 +1,14 @@
 package io.rejoindb.simulation.scenario;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Traces in which a recovery that hears or changes too little loses an acknowledged write. */
@@ -151,19 +152,69 @@ final class RecoveryScenarios {
   }
 
   /**
-   * A leader's write is still pending when its two followers are wiped and it forces a recovery.
+   * In a group of three, a clone of B is admitted and then replaced by its original, whose
+   * generation it lists. If it outlives that, it can hold a write that B's intact volume lacks.
    */
-  static void forceRecoveryWithPendingWrite(Script script) {
-    script.listProcesses("BC").forEach(process -> process.crash(ExitCause.KILLED));
-    ClientRequest write = script.submitWrites().getFirst();
-    script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
-    script.startEmpty("BC");
+  static void replaceCloneByOriginal(Script script) {
+    script.cutPower("B");
+    script.restart("B");
+    ReplicaProcess original = script.listProcesses("B").getFirst();
+    script.partition("B");
     script.settle();
-    script.getGroup().operator().forceRecover();
+    script.startOn(script.copyVolumes("B"));
+    ReplicaProcess clone = script.listProcesses("B").getFirst();
+    script.requireEvent(ReplicaEvent.Kind.JOINED_MATCHING);
+    // The clone stays a learner, because a voter prunes the generations before its own.
+    Peer clonePeer = Objects.requireNonNull(clone.getCore()).getIdentity().self();
+    script.dropMessages((sender, _, message) ->
+        sender.equals(clonePeer) && message instanceof Message.AppendResponse);
+    script.requireEvent(ReplicaEvent.Kind.ADMITTED);
+    script.getGroup().cluster().getNetwork().healLinks();
+    script.requireRole("B", Role.VOTER);
     script.requireWrite();
+    script.settle();
+    boolean cloneExited = !clone.isRunning();
+
+    original.crash(ExitCause.POWER_LOSS);
+    script.heal();
+    script.waitForEvents(ReplicaEvent.Kind.PROMOTED, 1);
+    script.settle();
+    var backup = script.copyVolumes("A");
+    script.partition("C");
+    script.tryWrite();
+    script.cutPower("ABC");
+    script.heal();
+    script.startOn(backup);
+    script.startOn(Map.of(original.getMember(), original.getVolume()));
+    script.restart("C");
+    script.requireWrite();
+    script.check("the clone exited when its original replaced it", cloneExited);
+  }
+
+  /**
+   * In a group of three, B is declared lost on A and C. It returns unseen by C, and a write commits
+   * on A and B. A rolls back to when it held the declaration.
+   */
+  static void rollBackToDeclaration(Script script) {
+    script.partition("B");
+    script.partition("C");
+    script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
+    script.requireRefusal(); // Meanwhile B's last report expires.
+    script
+        .getGroup()
+        .operator()
+        .declareLost(script.listProcesses("B").getFirst().getMember(), _ -> true);
+    script.settle();
     script.check(
-        "the pending write has an unknown outcome",
-        write.getOutcome() == ClientRequest.Outcome.WRITE_OUTCOME_UNKNOWN);
+        "A and C accept the declaration", script.countEvents(ReplicaEvent.Kind.DECLARED_LOST) == 2);
+    var backup = script.copyVolumes("A");
+    script.heal();
+    script.partition("C");
+    script.requireWrite();
+    script.cutPower("AB");
+    script.heal();
+    script.startOn(backup);
+    script.requireRefusal();
   }
 
   /** Beyond the bound: all five volumes are restored, and only other groups know better. */

@@ -216,11 +216,14 @@ public final class Script {
     loop.runFor(SETTLING_TIME);
   }
 
+  long countEvents(ReplicaEvent.Kind kind) {
+    return group.environment().counters().getCount(kind);
+  }
+
   /** Runs until cores have emitted {@code count} more events of {@code kind}, or the timeout. */
   boolean waitForEvents(ReplicaEvent.Kind kind, int count) {
-    long expected = group.environment().counters().getCount(kind) + count;
-    return loop.runUntil(
-        () -> group.environment().counters().getCount(kind) >= expected, STEP_TIMEOUT);
+    long expected = countEvents(kind) + count;
+    return loop.runUntil(() -> countEvents(kind) >= expected, STEP_TIMEOUT);
   }
 
   void requireEvent(ReplicaEvent.Kind kind) {

@@ -58,6 +58,57 @@ enum Mutation {
           "consensus.recovery.Evidence",
           "&& latest.supersedes(",
           "&& false && latest.supersedes(")),
+  LISTED_GENERATION_PREVENTS_SUPERSESSION(
+      Scenario.REPLACE_CLONE_BY_ORIGINAL,
+      new Patch("consensus.rejoin.Standing", ".filter(context::hasOpened)", "")),
+  DECLARATION_IS_PERSISTED(
+      Scenario.ROLL_BACK_TO_DECLARATION,
+      new Patch(
+          "consensus.model.DurableState",
+          "WitnessRecord witnessRecord) {",
+          """
+          WitnessRecord witnessRecord, List<LossDeclaration> declarations) {
+            public DurableState(History history, List<GenerationId> generations, Term term,
+                GenerationId votedFor, BootstrapPlan plan, WitnessRecord witnessRecord) {
+              this(history, generations, term, votedFor, plan, witnessRecord, List.of());
+            }
+            public DurableState withDeclarations(List<LossDeclaration> held) {
+              return new DurableState(
+                  history, generations, term, votedFor, plan, witnessRecord, held);
+            }
+          """),
+      new Patch(
+          "consensus.model.DurableState",
+          "withGenerations(extended)",
+          "withGenerations(extended).withDeclarations(declarations)"),
+      new Patch(
+          "consensus.codec.StateCodec",
+          "StateCodec::writeWitnessRecord);",
+          """
+          StateCodec::writeWitnessRecord);
+          out.writeList(state.declarations(), StateCodec::writeDeclaration);
+          """),
+      new Patch(
+          "consensus.codec.StateCodec",
+          "StateCodec::readWitnessRecord)",
+          "StateCodec::readWitnessRecord), in.readList(StateCodec::readDeclaration)"),
+      new Patch(
+          "consensus.recovery.LossDeclarations",
+          "this.log = log;",
+          """
+          this.log = log;
+          context.state.getCurrent().declarations().forEach(context.declarations::add);
+          """),
+      new Patch(
+          "consensus.recovery.LossDeclarations",
+          "|| isHeard(declaration));",
+          """
+          || isHeard(declaration));
+          var state = context.state.getCurrent();
+          if (!state.declarations().equals(context.declarations.getAll())) {
+            context.state.update(state.withDeclarations(context.declarations.getAll()));
+          }
+          """)),
   LOG_CLEARED_BEFORE_INSTALL(
       Scenario.CRASH_DURING_SNAPSHOT_FETCH,
       new Patch(

@@ -1,0 +1,88 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.List;
+import java.util.Map;
+
+/** Traces with {@code force-recover}, in groups of three. */
+final class ForcedRecoveryScenarios {
+  private ForcedRecoveryScenarios() {}
+
+  /**
+   * A leader's write is still pending when its two followers are wiped and it forces a recovery.
+   */
+  static void forceRecoveryWithPendingWrite(Script script) {
+    script.listProcesses("BC").forEach(process -> process.crash(ExitCause.KILLED));
+    ClientRequest write = script.submitWrites().getFirst();
+    script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
+    script.startEmpty("BC");
+    script.settle();
+    script.getGroup().operator().forceRecover();
+    script.requireWrite();
+    script.check(
+        "the pending write has an unknown outcome",
+        write.getOutcome() == ClientRequest.Outcome.WRITE_OUTCOME_UNKNOWN);
+  }
+
+  /** One volume of a sibling history blocks a recovery until the operator detaches it. */
+  static void recoverBesideSiblingHistory(Script script) {
+    List<ReplicaProcess> siblings = createSiblingHistories(script);
+    script.requireCompaction(); // The operator keeps the history with the longest log.
+    script.cutPower("ABC");
+    restartOnVolume(script, siblings.getLast());
+    script.settle();
+    script.restart("AB");
+    script.requireRefusal();
+    script.check("C is detached", script.getGroup().operator().detachOtherHistories());
+    script.requireWrite();
+  }
+
+  /**
+   * C opens a volume of a sibling history, and refuses it on meeting the leader. The volume still
+   * matches in its own history: that recovers from it and B's, with an empty A.
+   */
+  static void reuseRefusedSiblingVolume(Script script) {
+    List<ReplicaProcess> siblings = createSiblingHistories(script);
+    script.cutPower("C");
+    restartOnVolume(script, siblings.getLast());
+    script.require("C refuses its volume", script.listProcesses("C").getFirst()::hasRefusedVolume);
+    script.requireWrite();
+    script.cutPower("ABC");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startEmpty("A");
+    siblings.subList(1, 3).forEach(sibling -> restartOnVolume(script, sibling));
+    script.requireWrite();
+  }
+
+  /**
+   * Forces two recoveries from one history. The second one's group runs on return.
+   *
+   * @return the exited processes of the first one's group
+   */
+  private static List<ReplicaProcess> createSiblingHistories(Script script) {
+    var backup = script.copyVolumes("A");
+    script.cutPower("ABC");
+    script.restart("A");
+    forceRecoveryFromA(script);
+    List<ReplicaProcess> siblings = script.listProcesses("ABC");
+    script.cutPower("ABC");
+    script.startOn(backup);
+    forceRecoveryFromA(script);
+    return siblings;
+  }
+
+  private static void forceRecoveryFromA(Script script) {
+    script.startEmpty("BC");
+    script.settle();
+    script.getGroup().operator().forceRecover();
+    script.requireConvergence();
+    script.settle();
+  }
+
+  private static void restartOnVolume(Script script, ReplicaProcess exited) {
+    script.startOn(Map.of(exited.getMember(), exited.getVolume()));
+  }
+}
