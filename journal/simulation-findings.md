@@ -1,7 +1,8 @@
 # What the simulator found in the protocol
 
-No seed has broken a safety invariant within the fault bound. Seeds found three states that a group never
-left and one wrong outcome after `force-recover`. Scripting found one error in the wording of the bound.
+The first, short runs found three states that a group never left, and one wrong outcome after
+`force-recover`. Runs of 960,000 seeds then found lost writes within the fault bound: see
+[supersession-and-declarations.md](supersession-and-declarations.md).
 
 ## A witness behind a placeholder never got a position
 
@@ -31,16 +32,28 @@ otherwise. Kept as `WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER`.
 would activate on meeting it. If that one volume was then wiped, the others held a plan that nothing
 could activate. One damaged member was enough. Now `init` goes on until a majority is active.
 
-## A declared member is not repaired by a commit
+## A declaration outlived the member's repair
 
 The bound said that a member is repaired once an entry commits with it as a voter. Take E, alive and
 connected only to the leader A. The operator declares it lost, and B, C and D store that. An entry
 commits, so E is "repaired". A write commits on A, B and E. A and B roll back, which makes two damaged
 members. The recovery takes the declaration for E's report, and the write is lost.
-`FaultBoundTest.declarationOfLiveVoterCountsAsDamage` runs this.
 
-The code was not changed: a declaration is the operator's word that the member will not acknowledge
-anything again. The bound now says that such a member stays damaged until it has a new generation.
+The first answer was wrong: it left the code alone, and changed the bound to keep such a member damaged
+until its next generation. Seeds 946111 and 702348 showed that the persistence was at fault. Declarations now
+live in memory only, so B's rollback ends its declaration, and the bound has no special case.
+`FaultBoundTest.declarationOfLiveVoterEndsWithItsHolders` runs this trace, and requires a refusal.
+
+## Scripts for the two holes
+
+Random search took 960,000 seeds for three failures, so each hole has a script and a mutant.
+
+- `REPLACE_CLONE_BY_ORIGINAL` copies the volume before the original is admitted, and keeps the clone a
+  learner. The mutant puts every listed generation into the tenure, and loses a write.
+- `ROLL_BACK_TO_DECLARATION` declares B lost on A and C, and lets B return unseen by C. The mutant only adds
+  persistence. It keeps the withdrawal on hearing the member or on Prepare, and the need for every reporter
+  to hold the declaration, and still loses a write with one damaged member. So those rules do not replace
+  keeping declarations in memory.
 
 ## A forced history answered a write of its predecessor
 
@@ -58,6 +71,28 @@ histories. One such volume is enough to make a later recovery refuse with `OTHER
 `force-recover` is rejected too if no history has a majority of usable members. That is safe and was left as it is. The operator has to pick a history
 and give the other members empty volumes, and the simulator's operator now does.
 
+At commit 3840c5d, 6 of 960,000 seeds did not converge: 767457, 970535, 1243021, 1525044, 1533118 and
+1726931. Each had two to nine forced recoveries, and ended with `OTHER_HISTORY` on every coordinator. The
+simulated operator detached such volumes only while a majority was damaged, but a single rollback to a
+sibling is enough. With that build and only the operator changed, all six converge. The core was not
+changed: no replica can know which history has the writes that matter, and in 767457 the abandoned one had
+the higher epoch. Kept as `RECOVER_BESIDE_SIBLING_HISTORY`.
+
+## A volume of a sibling history is written before it is refused
+
+The aim was that a refused volume is never modified. That holds for another cluster, group or member, which
+the identity shows. A sibling history shows only in a leader's report, and a process syncs a new generation
+before its first message.
+
+| Option | Verdict |
+| --- | --- |
+| Put the history id in the configuration | `force-recover` changes it, so the command line would no longer be the same at every start. |
+| Ask the peers read-only before opening | Every start pays for a connection and a round trip, or a timeout. After a cold restart there is no leader to ask, so the volume is opened anyway, and the exception remains. |
+| Keep the generation in memory until a leader answers | Recovery needs it durable, with no leader. Opening the log and RocksDB writes too. |
+| State the exception | Chosen. The writes are those of an ordinary restart. |
+
+`REUSE_REFUSED_SIBLING_VOLUME` shows that the volume still counts as matching in its own history.
+
 ## The core's refinements
 
 | Refinement | Evidence |
@@ -65,4 +100,4 @@ and give the other members empty volumes, and the simulator's operator now does.
 | A placeholder commits nothing | 4,943 of 50,000 seeds used one, with no violation. |
 | An unheard witness may be a placeholder | 104 of 2,000 seeds had a witness placeholder. Without it `LOSE_WITNESS_IN_POWER_CUT` stays down. |
 | A non-voter matches by its last voter generation | On the same 50,000 seeds: 4 needless refusals without it, all for too few matching volumes within the bound, and none with it. |
-| A declaration needs a majority of holders | 1,258 of 50,000 seeds recovered on one. The rule only refuses more. The simulator cannot show that it is needed, because it counts a declared member as damaged throughout. |
+| A declaration needs a majority of holders | 1,258 of 50,000 seeds recovered on one. That was measured while declarations were persisted, when the rule proved too weak (see above). |

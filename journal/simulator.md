@@ -18,12 +18,13 @@ The obvious design is to inject damage only within the bound. That never tests t
 every invariant stays on, and a run ends without a verdict on what follows only when a recovery appends
 its membership while a majority is damaged.
 
-The ledger is stricter than the original wording in three cases, so those schedules are injected less:
+The ledger is stricter than the original wording in two cases, so those schedules are injected less:
 
 - After a repair, only the volume of the voter counts as intact, not "what the previous process left".
 - A placeholder is not a voter for the purpose of a repair.
-- A declared member is repaired only under a later generation. See
-  [simulation-findings.md](simulation-findings.md).
+
+A third case, for declared members, hid a hole in the protocol and was removed: see
+[simulation-findings.md](simulation-findings.md).
 
 ## Independent faults were too weak
 

@@ -52,7 +52,7 @@ final class MemberAnalysis {
     if (process.state() == ProcessStatus.State.REFUSED) {
       return new Verdict(
           MemberState.REFUSED,
-          "Its volume is refused and was not modified: "
+          "Its volume is refused, and its data is kept: "
               + process.detail()
               + ". Restart it on its own volume or on an empty one, and keep the refused volume.");
     }
