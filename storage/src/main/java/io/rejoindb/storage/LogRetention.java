@@ -5,12 +5,16 @@ import io.rejoindb.storage.log.Log;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far the log is compacted. Thread-safe. */
 final class LogRetention {
   private static final String CORE_PIN = "core";
 
+  private static final int SHRINK_DIVISOR = 100;
+
+  private final AtomicLong lastRetainedBytes = new AtomicLong();
   private final StorageOptions options;
   private final Map<String, LogIndex> pinnedIndexes = new ConcurrentHashMap<>();
 
@@ -39,8 +43,7 @@ final class LogRetention {
   /** Compacts {@code log}, never beyond what {@code store} has flushed. */
   void compact(Log log, StateStore store) throws IOException {
     LogIndex flushedIndex = store.getFlushedIndex();
-    long retainedBytes =
-        Math.clamp(store.getSizeBytes(), options.minRetainedBytes(), options.maxRetainedBytes());
+    long retainedBytes = updateRetainedBytes(store.getSizeBytes());
     LogIndex unpinnedIndex = flushedIndex;
     for (LogIndex pinned : pinnedIndexes.values()) {
       unpinnedIndex = unpinnedIndex.min(pinned.equals(LogIndex.ZERO) ? pinned : pinned.previous());
@@ -52,5 +55,16 @@ final class LogRetention {
         > Math.min(2 * retainedBytes, options.maxUnflushedBytes())) {
       store.requestFlush();
     }
+  }
+
+  /**
+   * Follows the store's size, but shrinks by at most 1% per call. That size swings with every
+   * compaction, and each segment that is deleted in between has to be filled with zeros again.
+   */
+  private long updateRetainedBytes(long storeBytes) {
+    long targetBytes =
+        Math.clamp(storeBytes, options.minRetainedBytes(), options.maxRetainedBytes());
+    return lastRetainedBytes.updateAndGet(
+        lastBytes -> Math.max(targetBytes, lastBytes - Math.ceilDiv(lastBytes, SHRINK_DIVISOR)));
   }
 }

@@ -13,6 +13,11 @@ import org.rocksdb.RocksDBException;
 final class WriteRateTuner {
   private static final long MAX_MEMTABLE_BYTES = 64 << 20;
   private static final int MAX_BACKGROUND_JOB_COUNT = 4;
+  private static final int DEFAULT_LEVEL0_FILE_COUNT = 4;
+
+  /** Each compaction of level 0 rewrites the next level, so twice the files halve that work. */
+  private static final int HOT_LEVEL0_FILE_COUNT = 8;
+
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RocksDB database;
@@ -46,13 +51,15 @@ final class WriteRateTuner {
   }
 
   private void resizeMemtable(long targetBytes) {
-    int jobCount =
-        targetBytes == MAX_MEMTABLE_BYTES
-            ? MAX_BACKGROUND_JOB_COUNT
-            : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
+    boolean isHot = targetBytes == MAX_MEMTABLE_BYTES;
+    int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
     try {
       database.setOptions(
-          MutableColumnFamilyOptions.builder().setWriteBufferSize(targetBytes).build());
+          MutableColumnFamilyOptions.builder()
+              .setWriteBufferSize(targetBytes)
+              .setLevel0FileNumCompactionTrigger(
+                  isHot ? HOT_LEVEL0_FILE_COUNT : DEFAULT_LEVEL0_FILE_COUNT)
+              .build());
       database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
       memtableBytes = targetBytes;
     } catch (RocksDBException _) {
