@@ -1,8 +1,10 @@
 package io.rejoindb.records.store;
 
+import io.rejoindb.records.store.VersionRing.StoredVersion;
 import io.rejoindb.records.store.VersionRing.Version;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,8 @@ final class RowCache {
   private static final int MAX_VALUE_BYTES = 32 << 10;
   private static final int STRIPE_COUNT = 1 << 14;
   private static final long INITIAL_CAPACITY_BYTES = 4 << 20;
+
+  private static final int MAX_RELOCATED_BYTES = VersionRing.CHUNK_BYTES / 3;
 
   /** The capacity doubles when a full cache misses this often within a second. */
   private static final int GROWTH_MISS_COUNT = 5_000;
@@ -91,7 +95,7 @@ final class RowCache {
           && (shouldAdmit(current, hash) || isPrefetch)) {
         ByteBuffer content = value == null ? null : ByteBuffer.wrap(value);
         long position = ring.appendVersion(validFrom, 0, key.bytes(), content, capacityBytes);
-        current.index.replacePosition(hash, 0, position);
+        publishVersion(current.index, hash, 0, position);
       }
       if (missCount >= GROWTH_MISS_COUNT) {
         growIfBusy(current);
@@ -161,7 +165,30 @@ final class RowCache {
           value != null && value.remaining() > MAX_VALUE_BYTES
               ? 0
               : ring.appendVersion(sequence, oldPosition, key.bytes(), value, capacityBytes);
-      current.index.replacePosition(hash, oldPosition, newPosition);
+      publishVersion(current.index, hash, oldPosition, newPosition);
+    }
+  }
+
+  private void publishVersion(VersionIndex index, int hash, long oldPosition, long newPosition) {
+    index.replacePosition(hash, oldPosition, newPosition);
+    boolean hasStartedChunk = newPosition != 0 && newPosition % VersionRing.CHUNK_BYTES == 0;
+    if (hasStartedChunk && ring.isFull(capacityBytes)) {
+      relocateOldestRows(index);
+    }
+  }
+
+  /**
+   * Copies the rows of the oldest chunk to the newest if most of its versions have been replaced.
+   * Updates would otherwise evict rows from a cache that has room for all of them.
+   */
+  private void relocateOldestRows(VersionIndex index) {
+    List<StoredVersion> rows = ring.listOldestVersions();
+    rows.removeIf(version -> !index.containsPosition(version.keyHash(), version.position()));
+    long rowBytes = rows.stream().mapToLong(StoredVersion::sizeBytes).sum();
+    if (rowBytes <= Math.min(MAX_RELOCATED_BYTES, ring.getFreeChunkBytes())) {
+      for (StoredVersion row : rows) {
+        index.replacePosition(row.keyHash(), row.position(), ring.appendCopy(row));
+      }
     }
   }
 

@@ -46,6 +46,17 @@ final class VersionIndex {
     return 0;
   }
 
+  /** Returns whether {@code position} is the newest version of its key, which has {@code hash}. */
+  boolean containsPosition(int hash, long position) {
+    int firstCell = getFirstCell(hash);
+    for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
+      if (cells.getPlain(cell) >>> Byte.SIZE == position) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Replaces {@code oldPosition}, or if that is 0 the oldest position of the set. */
   void replacePosition(int hash, long oldPosition, long newPosition) {
     int firstCell = getFirstCell(hash);

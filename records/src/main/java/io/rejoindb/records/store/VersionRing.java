@@ -3,6 +3,8 @@ package io.rejoindb.records.store;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ final class VersionRing {
   /** Chunk number n is at n modulo the length. Chunks are allocated on demand, then reused. */
   private final ByteBuffer[] chunks;
 
+  /** The position after the last version of each chunk. */
+  private final long[] chunkEndPositions;
+
   private long oldestChunkNumber = 1;
   private long nextChunkNumber = 1;
   private long endPosition = CHUNK_BYTES;
@@ -33,8 +38,11 @@ final class VersionRing {
   /** A copy of a row's value, which is null if the key has no row. */
   record Version(byte @Nullable [] value) {}
 
+  record StoredVersion(long position, int sizeBytes, int keyHash) {}
+
   VersionRing(long maxCapacityBytes) {
     chunks = new ByteBuffer[Math.toIntExact(maxCapacityBytes / CHUNK_BYTES)];
+    chunkEndPositions = new long[chunks.length];
   }
 
   /** Returns whether the version at {@code position} is valid and belongs to {@code key}. */
@@ -96,6 +104,48 @@ final class VersionRing {
       chunk.put(offset + HEADER_SIZE + key.length, value, value.position(), valueLength);
     }
     endPosition += size;
+    chunkEndPositions[getChunkIndex(position)] = endPosition;
+    return position;
+  }
+
+  /** Returns whether the next chunk to be started will overwrite the oldest one. */
+  boolean isFull(long capacityBytes) {
+    return nextChunkNumber - oldestChunkNumber >= capacityBytes / CHUNK_BYTES;
+  }
+
+  /** Returns the valid versions of the oldest chunk. Only the appending thread may call it. */
+  List<StoredVersion> listOldestVersions() {
+    List<StoredVersion> versions = new ArrayList<>();
+    long chunkPosition = oldestChunkNumber * CHUNK_BYTES;
+    ByteBuffer chunk = getChunk(chunkPosition);
+    long position = Math.max(chunkPosition, firstValidPosition);
+    while (position < chunkEndPositions[getChunkIndex(chunkPosition)]) {
+      int offset = getOffset(position);
+      byte[] key = new byte[chunk.getInt(offset + KEY_LENGTH_OFFSET)];
+      chunk.get(offset + HEADER_SIZE, key);
+      int size = HEADER_SIZE + key.length + Math.max(0, chunk.getInt(offset + VALUE_LENGTH_OFFSET));
+      versions.add(new StoredVersion(position, size, RowKey.computeHash(key)));
+      position += size;
+    }
+    return versions;
+  }
+
+  /** Returns the bytes that can be appended without starting a chunk. */
+  long getFreeChunkBytes() {
+    return nextChunkNumber * CHUNK_BYTES - endPosition;
+  }
+
+  /** Appends a copy of {@code version}, which must fit in the free bytes, and returns where. */
+  long appendCopy(StoredVersion version) {
+    long position = endPosition;
+    getChunk(position)
+        .put(
+            getOffset(position),
+            getChunk(version.position()),
+            getOffset(version.position()),
+            version.sizeBytes());
+    endPosition += version.sizeBytes();
+    chunkEndPositions[getChunkIndex(position)] = endPosition;
     return position;
   }
 
@@ -110,7 +160,7 @@ final class VersionRing {
 
   private void startChunk(long capacityBytes) {
     ByteBuffer chunk;
-    if (nextChunkNumber - oldestChunkNumber < capacityBytes / CHUNK_BYTES) {
+    if (!isFull(capacityBytes)) {
       chunk = ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder());
     } else {
       chunk = getChunk(oldestChunkNumber++ * CHUNK_BYTES);
@@ -128,7 +178,11 @@ final class VersionRing {
   }
 
   private ByteBuffer getChunk(long position) {
-    return chunks[(int) (position / CHUNK_BYTES % chunks.length)];
+    return chunks[getChunkIndex(position)];
+  }
+
+  private int getChunkIndex(long position) {
+    return (int) (position / CHUNK_BYTES % chunks.length);
   }
 
   private static int getOffset(long position) {

@@ -100,6 +100,26 @@ class RowCacheTest {
         .isGreaterThan(4_096);
   }
 
+  @Test
+  void updatesOfOneRowDoNotEvictOthers() {
+    RowKey absentKey = createKey(1);
+    cache.offerValue(createKey(0), createValue(0), 1, false);
+    cache.offerValue(absentKey, null, 1, false);
+    cache.offerValue(KEY, OLD_VALUE, 1, false);
+    for (int sequence = 2; sequence < 10_000; sequence++) {
+      beginWrite(sequence, RowChange.put(KEY, new byte[1024]));
+    }
+    beginWrite(10_000, RowChange.put(absentKey, NEW_VALUE));
+
+    assertThat(cache.findVersion(createKey(0), 1))
+        .extracting(VersionRing.Version::value)
+        .isEqualTo(createValue(0));
+    assertThat(cache.findVersion(absentKey, 9_999)).isEqualTo(new VersionRing.Version(null));
+    assertThat(cache.findVersion(absentKey, 10_000))
+        .extracting(VersionRing.Version::value)
+        .isEqualTo(NEW_VALUE);
+  }
+
   /** The ring wraps around about a thousand times under the readers. */
   @Test
   void readersNeverSeeAValueThatIsBeingOverwritten() {
