@@ -49,6 +49,11 @@ public final class OperationsCommand implements Callable<Integer> {
       description = "Rows in the large partition (default: ${DEFAULT-VALUE}).")
   int largeRowCount = 1_000_000;
 
+  @Option(
+      names = "--beside-bulk-traffic",
+      description = "Instead, time small requests beside large values and long pages.")
+  boolean besideBulkTraffic;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = TemporaryCluster.createDirectory();
@@ -56,21 +61,48 @@ public final class OperationsCommand implements Callable<Integer> {
             TemporaryCluster.start(directory, ClusterLayout.DEFAULT_WITNESSES_PER_GROUP);
         RejoinClient client = ClusterClients.createBuilder(cluster.getConfig(), null).build();
         UnifiedJedis jedis = connectJedis(cluster)) {
-      System.out.println(
-          "| Operation | Rows | Value bytes | Java p50 / p99 ms | Jedis p50 / p99 ms |");
-      System.out.println("| --- | --- | --- | --- | --- |");
       timePartition(client, jedis, "{warm-up}", SMALL_ROW_COUNT, FILLER_BYTES);
-      for (int rowCount : List.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT))) {
-        String partition = "{rows-" + rowCount + "}";
-        writeRows(client, partition, 0, rowCount, FILLER_BYTES);
-        for (int valueSize : VALUE_SIZES) {
-          timePartition(client, jedis, partition, rowCount, valueSize).forEach(System.out::println);
-        }
+      if (besideBulkTraffic) {
+        printInterferenceTable(client, jedis);
+      } else {
+        printOperationTable(client, jedis);
       }
     } finally {
       Directories.deleteTree(directory);
     }
     return 0;
+  }
+
+  private void printOperationTable(RejoinClient client, UnifiedJedis jedis) {
+    printHeader("Rows | Value bytes");
+    for (int rowCount : List.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT))) {
+      String partition = "{rows-" + rowCount + "}";
+      writeRows(client, partition, 0, rowCount, FILLER_BYTES);
+      for (int valueSize : VALUE_SIZES) {
+        timePartition(client, jedis, partition, rowCount, valueSize).forEach(System.out::println);
+      }
+    }
+  }
+
+  private void printInterferenceTable(RejoinClient client, UnifiedJedis jedis) {
+    writeRows(client, "{pages}", 0, FILL_BATCH_SIZE, 1 << 10);
+    List<TimedOperation> operations =
+        TimedOperation.createAll(client, jedis, "{small}", createValue(FILLER_BYTES), 0).stream()
+            .filter(operation -> List.of("SET", "GET").contains(operation.name()))
+            .toList();
+    printHeader("Value bytes | Beside");
+    for (BulkTraffic traffic : BulkTraffic.createAll(client, "{pages}:row:")) {
+      for (TimedOperation operation : operations) {
+        String times = traffic.runDuring(() -> timeOperation(operation));
+        System.out.println(
+            "| %s | %d | %s | %s |".formatted(operation.name(), FILLER_BYTES, traffic.name(), times));
+      }
+    }
+  }
+
+  private static void printHeader(String twoColumns) {
+    System.out.println("| Operation | " + twoColumns + " | Java p50 / p99 ms | Jedis p50 / p99 ms |");
+    System.out.println("| --- | --- | --- | --- | --- |");
   }
 
   /** Gives the last rows {@code valueSize} bytes, and returns one table row for each operation. */
@@ -130,7 +162,7 @@ public final class OperationsCommand implements Callable<Integer> {
     }
   }
 
-  private static byte[] createValue(int size) {
+  static byte[] createValue(int size) {
     byte[] value = new byte[size];
     ThreadLocalRandom.current().nextBytes(value);
     return value;
