@@ -31,7 +31,6 @@ import redis.clients.jedis.UnifiedJedis;
     name = "operations",
     description = "Time each operation through the Java client and through Jedis.")
 public final class OperationsCommand implements Callable<Integer> {
-  private static final List<Integer> VALUE_SIZES = List.of(100, 1 << 10, 1 << 20);
   private static final int SMALL_ROW_COUNT = 10;
   private static final int FILLER_BYTES = 100;
   private static final int FILL_BATCH_SIZE = 2_000;
@@ -48,6 +47,14 @@ public final class OperationsCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Rows in the large partition (default: ${DEFAULT-VALUE}).")
   int largeRowCount = 1_000_000;
+
+  @Option(
+      names = "--value-sizes",
+      split = ",",
+      paramLabel = "BYTES",
+      defaultValue = "100,1024,1048576",
+      description = "The sizes of the values (default: ${DEFAULT-VALUE}).")
+  List<Integer> valueSizes = List.of();
 
   @Option(
       names = "--beside-bulk-traffic",
@@ -75,10 +82,10 @@ public final class OperationsCommand implements Callable<Integer> {
 
   private void printOperationTable(RejoinClient client, UnifiedJedis jedis) {
     printHeader("Rows | Value bytes");
-    for (int rowCount : List.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT))) {
+    for (int rowCount : IntStream.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT)).distinct().toArray()) {
       String partition = "{rows-" + rowCount + "}";
       writeRows(client, partition, 0, rowCount, FILLER_BYTES);
-      for (int valueSize : VALUE_SIZES) {
+      for (int valueSize : valueSizes) {
         timePartition(client, jedis, partition, rowCount, valueSize).forEach(System.out::println);
       }
     }
