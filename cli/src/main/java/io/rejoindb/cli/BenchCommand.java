@@ -54,7 +54,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "Of a temporary cluster (default: 1).")
   int groupCount = 1;
 
-  @Mixin LocalLayoutOptions layoutOptions;
+  @Mixin LayoutOptions layoutOptions;
 
   @Mixin BenchOptions options;
 

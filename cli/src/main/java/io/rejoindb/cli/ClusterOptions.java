@@ -1,24 +1,19 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a running cluster. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ClusterOptions {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster.toml.")
-  Path configFile;
+  @Mixin ConfigOption configOption;
 
   @Option(
       names = "--addresses",
@@ -36,7 +31,7 @@ final class ClusterOptions {
     if (requestTimeout.isZero() || requestTimeout.toHours() > 0) {
       throw new ConfigException("--request-timeout must be above 0ms and below 1h");
     }
-    return AdminClient.open(ClusterConfig.load(configFile), addressFile, requestTimeout);
+    return AdminClient.open(configOption.loadConfig(), addressFile, requestTimeout);
   }
 
   /** Returns {@code groups} without duplicates, after checking that they exist. */

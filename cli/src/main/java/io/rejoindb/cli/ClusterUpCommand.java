@@ -6,7 +6,6 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.testbed.cluster.ExitCleanup;
 import io.rejoindb.testbed.cluster.Launcher;
@@ -48,14 +47,9 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Holds the configuration, volumes and logs (default: ${DEFAULT-VALUE}).")
   Path directory = Path.of("rejoindb-data");
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description =
-          "The first loopback port; each process takes three (default: ${DEFAULT-VALUE}).")
-  int basePort = Ports.DEFAULT_BASE_PORT;
+  @Mixin BasePortOption basePort;
 
-  @Mixin LocalLayoutOptions layoutOptions;
+  @Mixin LayoutOptions layoutOptions;
   @Mixin ReportOptions report;
 
   @Override
@@ -65,7 +59,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         Files.exists(configFile)
             ? ClusterConfig.load(configFile)
             : ConfigCreator.createCluster(
-                directory, layoutOptions.createLayout(groupCount), basePort);
+                directory, layoutOptions.createLayout(groupCount), basePort.value);
     LocalCluster cluster =
         LocalCluster.open(config, LocalOptions.create(Launcher.getCurrent(), directory));
     Address seed = cluster.getAddresses().getAddress(cluster.getLocalNames().getFirst());

@@ -3,8 +3,6 @@ package io.rejoindb.cli;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
-import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.Ports;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
@@ -46,34 +44,18 @@ final class ConfigCreateCommand implements Callable<Integer> {
       description = "The number of replica groups.")
   int groupCount;
 
-  @Option(
-      names = "--group-size",
-      paramLabel = "3|5|7",
-      description = "Data members per group (default: ${DEFAULT-VALUE}).")
-  int groupSize = ClusterLayout.DEFAULT_GROUP_SIZE;
-
-  @Option(
-      names = "--witnesses",
-      paramLabel = "0|1|2",
-      description = "Witnesses per group (default: ${DEFAULT-VALUE}).")
-  int witnessesPerGroup = ClusterLayout.DEFAULT_WITNESSES_PER_GROUP;
-
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description =
-          "The first loopback port; each process takes three (default: ${DEFAULT-VALUE}).")
-  int basePort = Ports.DEFAULT_BASE_PORT;
+  @Mixin LayoutOptions layoutOptions;
+  @Mixin BasePortOption basePort;
 
   @Mixin ReportOptions report;
 
   @Override
   public Integer call() throws IOException {
-    ClusterLayout layout = createLayout();
-    ClusterConfig config = ConfigCreator.createCluster(directory, layout, basePort);
+    ClusterLayout layout = layoutOptions.createLayout(name, groupCount);
+    ClusterConfig config = ConfigCreator.createCluster(directory, layout, basePort.value);
     Path file = directory.resolve(ClusterConfig.FILE_NAME);
     String witnessCommand =
-        witnessesPerGroup == 0
+        layout.witnessesPerGroup() == 0
             ? ""
             : "  rejoindb witness --config %s --name %s --volume DIRECTORY\n"
                 .formatted(file, layout.getAllWitnesses().getFirst());
@@ -94,13 +76,5 @@ final class ConfigCreateCommand implements Callable<Integer> {
                 witnessCommand,
                 file));
     return 0;
-  }
-
-  private ClusterLayout createLayout() {
-    try {
-      return new ClusterLayout(name, groupCount, groupSize, witnessesPerGroup);
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(String.valueOf(e.getMessage()), e);
-    }
   }
 }

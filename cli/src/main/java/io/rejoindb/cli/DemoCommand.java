@@ -45,7 +45,7 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Keep the logs, volumes and history.")
   boolean keepFiles;
 
-  @Mixin LocalLayoutOptions layoutOptions;
+  @Mixin LayoutOptions layoutOptions;
   @Mixin PlanOptions plan;
   @Mixin ReportOptions report;
 

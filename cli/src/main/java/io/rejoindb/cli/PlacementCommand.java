@@ -2,9 +2,7 @@ package io.rejoindb.cli;
 
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.AddressFile;
-import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.Placement;
-import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.GroupId;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,12 +22,7 @@ import picocli.CommandLine.Option;
 final class PlacementCommand implements Callable<Integer> {
   @Mixin ReportOptions report;
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster.toml.")
-  Path configFile;
+  @Mixin ConfigOption configOption;
 
   @Option(
       names = "--machines",
@@ -38,19 +31,15 @@ final class PlacementCommand implements Callable<Integer> {
       description = "A file of HOST ZONE lines.")
   Path machineFile;
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description = "The first port on each machine (default: ${DEFAULT-VALUE}).")
-  int basePort = Ports.DEFAULT_BASE_PORT;
+  @Mixin BasePortOption basePort;
 
   @Override
   public Integer call() {
     Placement placement =
         Placement.compute(
-            ClusterConfig.load(configFile).getLayout(),
+            configOption.loadConfig().getLayout(),
             Placement.readMachines(machineFile),
-            basePort);
+            basePort.value);
     printWarning("machine", placement.machineRiskGroups());
     printWarning("zone", placement.zoneRiskGroups());
     report.printReport(placement, AddressFile.formatAddresses(placement.addresses()));

@@ -2,7 +2,6 @@ package io.rejoindb.cli;
 
 import io.rejoindb.cli.backup.ClusterRestore;
 import io.rejoindb.config.ClusterConfig;
-import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.ClusterId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,16 +44,13 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The new cluster's name (default: the original's).")
   @Nullable String name;
 
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description = "The first loopback port in the new address file (default: ${DEFAULT-VALUE}).")
-  int basePort = Ports.DEFAULT_BASE_PORT;
+  @Mixin BasePortOption basePort;
 
   @Override
   public Integer call() throws IOException {
     ClusterConfig config =
-        ClusterRestore.restoreCluster(backup, directory, name, basePort, report::printProgress);
+        ClusterRestore.restoreCluster(
+            backup, directory, name, basePort.value, report::printProgress);
     Restored restored =
         new Restored(
             config.getClusterId(),

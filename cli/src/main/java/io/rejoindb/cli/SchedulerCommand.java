@@ -40,12 +40,7 @@ final class SchedulerCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster.toml.")
-  Path configFile;
+  @Mixin ConfigOption configOption;
 
   @Option(
       names = "--directory",
@@ -123,7 +118,7 @@ final class SchedulerCommand implements Callable<Integer> {
     if (roundInterval.isZero()) {
       throw new ConfigException("--round-interval must be positive");
     }
-    ClusterConfig config = ClusterConfig.load(configFile);
+    ClusterConfig config = configOption.loadConfig();
     if (plan.getProxiedGroupCount() > 0 && config.findTlsFiles().isPresent()) {
       throw new ConfigException("links cannot be cut with tls.enabled; pass --proxied-groups 0");
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -27,12 +28,7 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract sealed class ServerCommand implements Callable<Integer> {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster.toml.")
-  Path configFile;
+  @Mixin ConfigOption configOption;
 
   @Option(
       names = "--name",
@@ -72,7 +68,7 @@ abstract sealed class ServerCommand implements Callable<Integer> {
     return ServerMain.run(
         new ServerOptions(
             kind,
-            configFile,
+            configOption.file,
             name,
             volumeDirectory,
             listenAddress,

@@ -37,7 +37,7 @@ final class StatusCommand implements Callable<Integer> {
     report.printReport(
         status,
         StatusText.formatCluster(
-            status, cluster.configFile.toString(), showAll || !groups.isEmpty()));
+            status, cluster.configOption.file.toString(), showAll || !groups.isEmpty()));
     return check && !status.isHealthy() ? 1 : 0;
   }
 }

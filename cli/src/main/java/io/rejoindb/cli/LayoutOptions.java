@@ -4,9 +4,9 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import picocli.CommandLine.Option;
 
-/** The shape of the groups of a cluster that a command creates on this machine. */
-final class LocalLayoutOptions {
-  private static final String CLUSTER_NAME = "orders";
+/** The shape of the groups of a cluster that a command creates. */
+final class LayoutOptions {
+  private static final String DEFAULT_CLUSTER_NAME = "orders";
 
   @Option(
       names = "--group-size",
@@ -21,10 +21,14 @@ final class LocalLayoutOptions {
   int witnessesPerGroup = ClusterLayout.DEFAULT_WITNESSES_PER_GROUP;
 
   ClusterLayout createLayout(int groupCount) {
+    return createLayout(DEFAULT_CLUSTER_NAME, groupCount);
+  }
+
+  ClusterLayout createLayout(String clusterName, int groupCount) {
     try {
-      return new ClusterLayout(CLUSTER_NAME, groupCount, groupSize, witnessesPerGroup);
+      return new ClusterLayout(clusterName, groupCount, groupSize, witnessesPerGroup);
     } catch (IllegalArgumentException e) {
-      throw new ConfigException(String.valueOf(e.getMessage()));
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
   }
 }
