@@ -117,9 +117,20 @@ public final class AdminClient {
     return gateway.send(target.name(), requireNonNull(target.address()), group, action);
   }
 
-  /** Returns whether all of {@code names}, replicas or witnesses, can be stopped at once. */
+  /**
+   * Returns whether all of {@code names}, replicas or witnesses, can be stopped at once.
+   *
+   * @throws AdminException for an unknown name, so that a mistyped one is never reported as safe
+   */
   public StopSafety checkSafeToStop(Set<MemberName> names) {
-    return StopSafety.evaluateGroups(observeGroups(getGroupsOf(names)), names);
+    List<GroupView> views = observeGroups(getGroupsOf(names));
+    for (MemberName name : names) {
+      if (views.stream().noneMatch(view -> view.containsName(name))) {
+        throw new AdminException(
+            name + " is in neither its group's membership nor the address file");
+      }
+    }
+    return StopSafety.evaluateGroups(views, names);
   }
 
   /** Returns the groups of data members and witnesses, or throws {@link AdminException}. */

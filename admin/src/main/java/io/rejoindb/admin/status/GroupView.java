@@ -86,6 +86,13 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
                 .toList());
   }
 
+  /** Returns whether the membership, the layout or the address file has {@code name}. */
+  public boolean containsName(MemberName name) {
+    return Stream.concat(
+            getSeats().stream().map(Seat::name), observations.stream().map(Observation::name))
+        .anyMatch(name::equals);
+  }
+
   public Observation getObservation(MemberName name) {
     return observations.stream()
         .filter(observation -> observation.name().equals(name))

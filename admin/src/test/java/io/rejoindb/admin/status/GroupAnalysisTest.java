@@ -1,9 +1,11 @@
 package io.rejoindb.admin.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.Json;
@@ -143,6 +145,13 @@ class GroupAnalysisTest {
 
     cluster.setLeader(GROUP, null);
     assertThat(checkStop("orders-0-4").safe()).isFalse();
+  }
+
+  @Test
+  void refusesToJudgeStoppingAnUnknownName() {
+    assertThatThrownBy(() -> checkStop("orders-0-9"))
+        .isInstanceOf(AdminException.class)
+        .hasMessageContaining("orders-0-9");
   }
 
   private StopSafety checkStop(String... names) {
