@@ -82,6 +82,8 @@ class RecordCommandsTest extends ServingFixture {
     callAll(5, index -> "SET {large}" + index + " " + "x".repeat(600_000));
     assertThat(readPageRows("RJ.RANGE {small} LIMIT 5000")).hasSize(1000);
     assertThat(readPageRows("RJ.RANGE {large}")).hasSize(2);
+    assertThat(client.call("RJ.RANGE {large} AFTER {large}2")).startsWith("[{large}4 [[{large}3 ");
+    assertThat(client.call("RJ.RANGE {large} AFTER {large}4")).isEqualTo("[nil []]");
   }
 
   /** Scans remember runs of tombstones, which must never hide a row that is written later. */

@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads lines and bulk payloads that may be split over any number of buffers. Each input byte is
- * consumed once, and memory grows with the bytes received, not with a declared length.
+ * consumed once, and beyond a fixed allowance memory grows with the bytes received, not with a
+ * declared length.
  */
 final class FrameReader {
   static final int MAX_LINE_BYTES = 64 << 10;
   private static final int INITIAL_LINE_BYTES = 32;
   private static final int TERMINATOR_BYTES = 2;
   private static final byte[] EMPTY = new byte[0];
+
+  private final int preallocationLimit;
 
   private byte[] line = new byte[INITIAL_LINE_BYTES];
   private int lineLength;
@@ -24,6 +27,11 @@ final class FrameReader {
 
   /** Bytes consumed of the current payload, including its CRLF terminator. */
   private long payloadOffset;
+
+  /** A payload of up to {@code preallocationLimit} bytes is allocated whole at its first byte. */
+  FrameReader(int preallocationLimit) {
+    this.preallocationLimit = preallocationLimit;
+  }
 
   /** Consumes input up to the next LF, and returns whether the line is complete. */
   boolean readLine(ByteBuf in) {
@@ -100,7 +108,7 @@ final class FrameReader {
       int offset = (int) payloadOffset;
       int count = Math.min(length - offset, in.readableBytes());
       if (offset + count > payload.length) {
-        int capacity = (int) Math.min(length, 2L * (offset + count));
+        int capacity = (int) Math.min(length, Math.max(preallocationLimit, 2L * (offset + count)));
         payload = offset == 0 ? new byte[capacity] : Arrays.copyOf(payload, capacity);
       }
       in.readBytes(payload, offset, count);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyDecoder {
   private static final int MAX_DEPTH = 32;
   private static final int MAX_LENGTH = 512 << 20;
+  private static final int MAX_VALUE_BYTES = 8 << 20;
   private static final int INITIAL_ELEMENT_CAPACITY = 64;
   private static final int NO_LENGTH = -1;
 
@@ -28,7 +29,7 @@ public final class ReplyDecoder {
     }
   }
 
-  private final FrameReader reader = new FrameReader();
+  private final FrameReader reader = new FrameReader(MAX_VALUE_BYTES);
   private final ArrayDeque<Aggregate> openAggregates = new ArrayDeque<>();
   private int payloadLength = NO_LENGTH;
 

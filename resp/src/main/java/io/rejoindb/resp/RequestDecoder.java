@@ -14,7 +14,7 @@ public final class RequestDecoder {
   private static final long NO_LENGTH = -1;
   private static final byte[][] NO_ARGUMENTS = new byte[0][];
 
-  private final FrameReader reader = new FrameReader();
+  private final FrameReader reader = new FrameReader(/* preallocationLimit= */ 0);
   private RequestLimits limits;
 
   private byte[][] arguments = NO_ARGUMENTS;

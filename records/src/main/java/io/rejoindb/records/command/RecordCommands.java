@@ -81,13 +81,18 @@ final class RecordCommands {
     Reply lastKey = Reply.NULL;
     try (RecordCursor records = keyspace.openCursor(range, order)) {
       for (StoredRecord header; (header = records.readNextHeader()) != null; ) {
-        if (rows.size() >= limit || keyspace.getReadBytes() >= maxReadBytes) {
+        if (rows.size() >= limit) {
           return Reply.array(lastKey, Reply.array(rows));
         }
         StoredRecord record = records.readBody(header);
         lastKey = Reply.bulk(record.getKey());
         rows.add(
             Reply.array(lastKey, Reply.integer(record.getVersion()), readValue(keyspace, record)));
+        // RocksDB loads a row's value when the cursor reaches it, so a page of large values does
+        // not look ahead for the end of the range.
+        if (keyspace.getReadBytes() >= maxReadBytes) {
+          return Reply.array(lastKey, Reply.array(rows));
+        }
       }
     }
     return Reply.array(Reply.NULL, Reply.array(rows));
