@@ -16,7 +16,7 @@ The question was which effect is larger, and what a second witness adds.
 ## The model
 
 The rates are in [docs/simulation.md](../docs/simulation.md#availability). They are guesses at a fleet
-like Valmera's, except for the 1% of machines that do not return. The zones hold A and B; D and E; C and
+of 600 machines in three zones, except for the 1% of machines that do not return. The zones hold A and B; D and E; C and
 the first witness. The second witness has a fourth site, which flatters it.
 
 An episode is one fault, or a pair in which the second begins during the first: before or after the

@@ -28,17 +28,17 @@ class VerifyTest {
     assertThat(runVerify(cluster, 0)).contains("1 of 1 groups have identical replicas");
 
     MemberName leader = cluster.waitForLeader(GROUP);
-    MemberName victim =
+    MemberName stoppedMember =
         cluster.getLayout().getMembers(GROUP).stream()
             .filter(name -> !name.equals(leader))
             .findFirst()
             .orElseThrow();
-    Path volume = cluster.getProcess(victim).getVolume();
-    cluster.getProcess(victim).stop();
-    assertThat(runVerify(cluster, 1)).contains("not every member", victim + "  unreachable");
+    Path volume = cluster.getProcess(stoppedMember).getVolume();
+    cluster.getProcess(stoppedMember).stop();
+    assertThat(runVerify(cluster, 1)).contains("not every member", stoppedMember + "  unreachable");
 
     plantRow(volume);
-    cluster.start(victim);
+    cluster.start(stoppedMember);
     cluster.waitUntilHealthy();
     assertThat(runVerify(cluster, 1)).contains("the replicas DIFFER");
   }

@@ -93,32 +93,32 @@ class ConsensusNetworkTest {
 
   @Test
   void reportsADeadProcessAndConnectsToItsReplacement() throws Exception {
-    TestCore survivor = new Host("t-0-0").attachCore(0);
-    TestCore victim = new Host("t-0-1").attachCore(0);
-    victim.host.configureAddress(survivor.host);
-    survivor.awaitEvent(new Connected(victim.peer));
+    TestCore observer = new Host("t-0-0").attachCore(0);
+    TestCore crashing = new Host("t-0-1").attachCore(0);
+    crashing.host.configureAddress(observer.host);
+    observer.awaitEvent(new Connected(crashing.peer));
 
-    victim.host.process.close();
-    survivor.awaitEvent(new Disconnected(victim.peer));
-    survivor.awaitEvent(new Refused(victim.host.getAddress()));
+    crashing.host.process.close();
+    observer.awaitEvent(new Disconnected(crashing.peer));
+    observer.awaitEvent(new Refused(crashing.host.getAddress()));
 
     TestCore replacement =
         new Host(
                 new TestProcess(
-                    TestProcess.Options.createDefault("t-0-1"), victim.host.getAddress()))
+                    TestProcess.Options.createDefault("t-0-1"), crashing.host.getAddress()))
             .attachCore(0);
-    survivor.awaitEvent(new Connected(replacement.peer));
+    observer.awaitEvent(new Connected(replacement.peer));
   }
 
   @Test
   void reportsAnAddressOfAnotherGroupAsRefused() throws Exception {
     TestCore core = new Host("t-0-0").attachCore(0);
-    TestCore stranger = new Host("t-1-1").attachCore(1);
+    TestCore otherGroupMember = new Host("t-1-1").attachCore(1);
 
-    core.host.configureAddress("t-0-1", stranger.host.getAddress());
+    core.host.configureAddress("t-0-1", otherGroupMember.host.getAddress());
 
-    assertThat(core.takeEvent()).isEqualTo(new Refused(stranger.host.getAddress()));
-    assertThat(stranger.events).isEmpty();
+    assertThat(core.takeEvent()).isEqualTo(new Refused(otherGroupMember.host.getAddress()));
+    assertThat(otherGroupMember.events).isEmpty();
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class FaultInjector implements Observer {
       case WIPE -> volumeFaults.wipe(member);
       case ROLL_BACK -> volumeFaults.rollBack(member);
       case CLONE -> volumeFaults.startClone(member);
-      case IMPOSTOR -> volumeFaults.startImpostor(member);
+      case DUPLICATE_PROCESS -> volumeFaults.startDuplicateProcess(member);
       case SWAP_VOLUMES -> volumeFaults.swapVolumes(member, context.drawMember());
       case FOREIGN_VOLUME -> volumeFaults.attachForeignVolume(member, context.drawMember());
       case BIT_FLIP -> volumeFaults.flipBit(target);

@@ -26,7 +26,7 @@ public enum FaultKind {
   /** A replacement starts on a fresh copy, while the original runs on. */
   CLONE(5),
   /** A replacement starts on an empty or old volume, while the original runs on. */
-  IMPOSTOR(2),
+  DUPLICATE_PROCESS(2),
   SWAP_VOLUMES(2),
   FOREIGN_VOLUME(1),
   BIT_FLIP(2),

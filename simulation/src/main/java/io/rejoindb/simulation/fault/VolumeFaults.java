@@ -58,7 +58,7 @@ final class VolumeFaults {
     return startBeside(member, () -> cluster.copyVolume(scheduler.getProcess(member).getVolume()));
   }
 
-  boolean startImpostor(Member member) {
+  boolean startDuplicateProcess(Member member) {
     return startBeside(
         member, () -> random.nextBoolean() ? cluster.createVolume() : restoreSnapshot(member));
   }

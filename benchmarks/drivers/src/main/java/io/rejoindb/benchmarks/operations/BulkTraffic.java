@@ -56,7 +56,7 @@ record BulkTraffic(String name, Runnable request) {
 
   private static BulkTraffic createRead(RejoinClient client, int sizeMib) {
     var get = Commands.get(getKey(sizeMib)).withLargeReply();
-    return new BulkTraffic("GET of " + sizeMib + " MiB", () -> client.execute(get).orElseThrow());
+    return new BulkTraffic("GET of " + sizeMib + " MiB", () -> client.execute(get));
   }
 
   private static String getKey(int sizeMib) {

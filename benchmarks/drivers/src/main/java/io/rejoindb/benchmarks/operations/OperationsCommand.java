@@ -82,7 +82,10 @@ public final class OperationsCommand implements Callable<Integer> {
 
   private void printOperationTable(RejoinClient client, UnifiedJedis jedis) {
     printHeader("Rows | Value bytes");
-    for (int rowCount : IntStream.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT)).distinct().toArray()) {
+    for (int rowCount :
+        IntStream.of(SMALL_ROW_COUNT, Math.max(largeRowCount, SMALL_ROW_COUNT))
+            .distinct()
+            .toArray()) {
       String partition = "{rows-" + rowCount + "}";
       writeRows(client, partition, 0, rowCount, FILLER_BYTES);
       for (int valueSize : valueSizes) {
@@ -102,13 +105,15 @@ public final class OperationsCommand implements Callable<Integer> {
       for (TimedOperation operation : operations) {
         String times = traffic.runDuring(() -> timeOperation(operation));
         System.out.println(
-            "| %s | %d | %s | %s |".formatted(operation.name(), FILLER_BYTES, traffic.name(), times));
+            "| %s | %d | %s | %s |"
+                .formatted(operation.name(), FILLER_BYTES, traffic.name(), times));
       }
     }
   }
 
   private static void printHeader(String twoColumns) {
-    System.out.println("| Operation | " + twoColumns + " | Java p50 / p99 ms | Jedis p50 / p99 ms |");
+    System.out.println(
+        "| Operation | " + twoColumns + " | Java p50 / p99 ms | Jedis p50 / p99 ms |");
     System.out.println("| --- | --- | --- | --- | --- |");
   }
 
