@@ -13,6 +13,9 @@ public final class LogApplier {
   private static final int MAX_BATCH_BYTE_COUNT = 2 << 20;
   private static final int MAX_PENDING_BATCH_COUNT = 8;
 
+  /** Bounds what a follower holds in memory, and must apply before it can serve as a leader. */
+  private static final int MAX_DEFERRED_ENTRY_COUNT = 16;
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private LogIndex submittedIndex;
@@ -56,8 +59,16 @@ public final class LogApplier {
     appliedIndex = index;
   }
 
+  /** Like {@link #flush}, but only once enough entries are due to share the thread wake-ups. */
+  public void flushFullBatch() {
+    if (getLastApplicableIndex().value() - submittedIndex.value() >= MAX_DEFERRED_ENTRY_COUNT) {
+      flush();
+    }
+  }
+
+  /** Submits the entries that are due, as far as the state machine keeps up. */
   public void flush() {
-    LogIndex lastIndex = log.getCommitIndex().min(log.getDurableIndex());
+    LogIndex lastIndex = getLastApplicableIndex();
     while (!isLagging() && lastIndex.isAfter(submittedIndex)) {
       List<LogEntry> entries =
           log.getCachedEntries(submittedIndex.next(), lastIndex, MAX_BATCH_BYTE_COUNT);
@@ -67,6 +78,10 @@ public final class LogApplier {
         submitBatch(entries);
       }
     }
+  }
+
+  private LogIndex getLastApplicableIndex() {
+    return log.getCommitIndex().min(log.getDurableIndex());
   }
 
   private void readBatch(LogIndex lastIndex) {

@@ -87,13 +87,19 @@ public final class DataMember implements MemberBehavior {
     campaign.review();
     coordinator.review();
     leadership.review();
+    applier.flush();
   }
 
   @Override
   public void flush() {
     follower.flush();
     LogIndex sentIndex = leadership.flush();
-    applier.flush();
+    // No request waits for a follower's state machine, and each review submits the remainder.
+    if (leadership.isLeading()) {
+      applier.flush();
+    } else {
+      applier.flushFullBatch();
+    }
     log.evictEntries(sentIndex.min(applier.getSubmittedIndex()));
   }
 

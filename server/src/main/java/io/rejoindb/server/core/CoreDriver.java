@@ -109,9 +109,9 @@ final class CoreDriver implements PeerListener {
     }
   }
 
-  /** Keeps a timer that is due earlier: an empty pass costs less than re-arming on every event. */
+  /** Also postpones the timer, so that the hedge deadline of a finished read causes no wake-up. */
   private void armTimer(long deadlineNanos) {
-    if (timer != null && timerDeadlineNanos <= deadlineNanos) {
+    if (timer != null && timerDeadlineNanos == deadlineNanos) {
       return;
     }
     cancelTimer();
