@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,6 +130,18 @@ class LauncherTest {
     assertThat(readOutput(start("replica")))
         .contains("replica")
         .noneMatch(argument -> argument.startsWith("-XX:AOTCache="));
+  }
+
+  @Test
+  void usesTheAotCacheIfAllFilesHaveOneModificationTime() throws Exception {
+    try (Stream<Path> files = Files.walk(buildImage())) {
+      for (Path file : files.toList()) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+    }
+
+    assertThat(readOutput(start("replica")))
+        .anyMatch(argument -> argument.startsWith("-XX:AOTCache="));
   }
 
   private Path buildImage() throws Exception {
