@@ -15,6 +15,7 @@ import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class Handover {
                 Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
                     .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
                     .thenComparingLong(this::getAdmissionNumber)
+                    .thenComparingInt(this::getSeatDistance)
                     .thenComparing(Progress::getMatchIndex));
     if (best.isEmpty()) {
       return RequestResult.reject(
@@ -77,6 +79,12 @@ final class Handover {
   private long getAdmissionNumber(Progress voter) {
     Seat seat = requireNonNull(followers.getMembership().findSeat(voter.getPeer().name()));
     return requireNonNull(seat.generation()).number();
+  }
+
+  /** A rolling restart in ascending or descending seat order reaches the farthest seat last. */
+  private int getSeatDistance(Progress voter) {
+    List<MemberName> names = followers.getMembership().seats().stream().map(Seat::name).toList();
+    return Math.abs(names.indexOf(voter.getPeer().name()) - names.indexOf(context.getName()));
   }
 
   void review() {

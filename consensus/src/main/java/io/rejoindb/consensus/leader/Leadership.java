@@ -148,6 +148,9 @@ public final class Leadership {
   }
 
   public void review() {
+    // A session starts only when the whole log is committed. Starting it first keeps the membership
+    // changes that remove the former leader from delaying it by one commit each.
+    updateSession();
     if (leader != null && !leader.review()) {
       stepDown("no quorum answers");
     }
