@@ -17,6 +17,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.lifecycle.ServerProcess;
+import io.rejoindb.server.warmup.LeaderWarmUp;
 import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.load.CheckedLoad;
 import io.rejoindb.testbed.load.ClusterClients;
@@ -37,7 +38,7 @@ import java.util.concurrent.FutureTask;
 final class AotTraining {
   private static final ClusterLayout LAYOUT = new ClusterLayout("training", 1, 3, 1);
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration LOAD_DURATION = Duration.ofSeconds(1);
+  private static final Duration LOAD_DURATION = Duration.ofSeconds(2);
 
   private record Member(ServerProcess process, Thread thread) {}
 
@@ -63,6 +64,7 @@ final class AotTraining {
   }
 
   private void runSteps() throws IOException, InterruptedException {
+    LeaderWarmUp.run();
     startMembers();
     ClusterInitializer.initialize(admin, new Poller(STEP_TIMEOUT, _ -> {}));
     admin.waitUntilHealthy(STEP_TIMEOUT);

@@ -17,6 +17,9 @@ import java.util.regex.Pattern;
  * <p>Passwords are 256 random bits, so a salt or a slow hash would add nothing.
  */
 public final class PasswordHashes {
+  /** Accepts no password. */
+  public static final PasswordHashes NONE = new PasswordHashes(List.of());
+
   private static final String DEFAULT_USER_NAME = "default";
   private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{64}");
 

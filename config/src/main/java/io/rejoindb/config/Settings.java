@@ -131,6 +131,12 @@ public final class Settings {
       register(
           Setting.ofBoolean(
               "leaders.balance", true, "Move leaders to machines that have at least two fewer."));
+  public static final Setting<Boolean> WARM_UP_LEADERS =
+      register(
+          Setting.ofBoolean(
+              "leaders.warm_up",
+              true,
+              "Run requests on data in memory after each start, to be fast when first leading."));
 
   public static final Setting<Duration> TOKEN_WINDOW =
       register(

@@ -13,6 +13,7 @@ import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.StoreException;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -55,6 +56,11 @@ public final class RecordService {
   /** Returns the factory for this replica's own volume. */
   public StateStore.Factory getStoreFactory() {
     return storeFactory;
+  }
+
+  /** Opens an empty store that has no files, for a service that has no volume. */
+  public StateStore openStoreInMemory() throws IOException {
+    return storeFactory.openInMemory();
   }
 
   /** Starts to execute requests under {@code session}. The store must be open. */

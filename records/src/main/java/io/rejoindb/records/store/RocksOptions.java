@@ -1,14 +1,17 @@
 package io.rejoindb.records.store;
 
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksMemEnv;
 
 /** RocksDB's settings, and the native objects behind them. */
 final class RocksOptions implements AutoCloseable {
@@ -18,6 +21,7 @@ final class RocksOptions implements AutoCloseable {
   private final LRUCache blockCache;
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options;
+  private @Nullable Env memoryEnv;
 
   RocksOptions(long blockCacheBytes) {
     blockCache = new LRUCache(blockCacheBytes, 4, false, 0.5);
@@ -36,6 +40,14 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinTopLevelIndexAndFilter(true)
             .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  static RocksOptions createInMemory(long blockCacheBytes) {
+    RocksOptions created = new RocksOptions(blockCacheBytes);
+    Env env = new RocksMemEnv(Env.getDefault());
+    created.memoryEnv = env;
+    created.options.setEnv(env).setAvoidFlushDuringShutdown(true);
+    return created;
   }
 
   Options getOptions() {
@@ -84,5 +96,8 @@ final class RocksOptions implements AutoCloseable {
     options.close();
     filter.close();
     blockCache.close();
+    if (memoryEnv != null) {
+      memoryEnv.close();
+    }
   }
 }

@@ -5,14 +5,15 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
-import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -30,7 +31,7 @@ public final class RocksStateStore implements StateStore {
   /** Entries are combined into one write until it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  private final LocalDisk disk;
+  private final Function<String, Path> pathResolver;
   private final RocksDB database;
   private final RocksOptions options;
   private final RowSource source;
@@ -49,13 +50,13 @@ public final class RocksStateStore implements StateStore {
   private volatile boolean isClosing;
 
   RocksStateStore(
-      LocalDisk disk,
+      Function<String, Path> pathResolver,
       RocksDB database,
       RocksOptions options,
       AppliedState appliedState,
       RowCache cache,
       StoreListener listener) {
-    this.disk = disk;
+    this.pathResolver = pathResolver;
     this.database = database;
     this.options = options;
     this.appliedState = appliedState;
@@ -245,7 +246,7 @@ public final class RocksStateStore implements StateStore {
   @Override
   public void checkpoint(String directory) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
-      checkpoint.createCheckpoint(disk.resolve(directory).toString());
+      checkpoint.createCheckpoint(pathResolver.apply(directory).toString());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }

@@ -8,7 +8,9 @@ import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -58,16 +60,26 @@ public final class RocksStoreFactory implements StateStore.Factory {
   public StateStore open(Disk disk, String directory) throws IOException {
     RocksDB.loadLibrary();
     hasDatabase(disk, directory);
-    LocalDisk localDisk = (LocalDisk) disk;
-    RocksOptions options = new RocksOptions(blockCacheBytes);
+    return open(new RocksOptions(blockCacheBytes), ((LocalDisk) disk)::resolve, directory);
+  }
+
+  /** Opens an empty store in RocksDB's in-memory file system. */
+  public StateStore openInMemory() throws IOException {
+    RocksDB.loadLibrary();
+    return open(RocksOptions.createInMemory(blockCacheBytes), Path.of("/")::resolve, "store");
+  }
+
+  private StateStore open(
+      RocksOptions options, Function<String, Path> pathResolver, String directory)
+      throws IOException {
     RocksDB database = null;
     RocksStateStore store = null;
     try (ReadOptions readOptions = new ReadOptions()) {
-      database = RocksDB.open(options.getOptions(), localDisk.resolve(directory).toString());
+      database = RocksDB.open(options.getOptions(), pathResolver.apply(directory).toString());
       AppliedState state = AppliedStateRow.read(database, readOptions);
       store =
           new RocksStateStore(
-              localDisk, database, options, state, new RowCache(maxRowCacheBytes), listener);
+              pathResolver, database, options, state, new RowCache(maxRowCacheBytes), listener);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     } finally {

@@ -61,6 +61,7 @@ final class ConnectionLoops {
     loop.addWork(amount);
     if (loop.equals(coreLoop)
         && !isLoadHeavy
+        && !workerLoops.isEmpty()
         && loop.getWorkCount() - windowStartWork > HEAVY_WORK_PER_WINDOW) {
       isLoadHeavy = true;
       scheduleCoolingCheck();

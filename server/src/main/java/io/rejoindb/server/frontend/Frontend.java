@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +17,7 @@ import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,12 +97,18 @@ public final class Frontend {
 
   /** Starts to listen. It may be called again after a failure. */
   public ChannelFuture bind(InetSocketAddress address) {
-    ChannelFuture binding =
+    return bind(
         Channels.createServerBootstrap()
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true),
+        address);
+  }
+
+  ChannelFuture bind(ServerBootstrap bootstrap, SocketAddress address) {
+    ChannelFuture binding =
+        bootstrap
             .group(coreLoop)
             .childOption(ChannelOption.AUTO_READ, false)
-            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

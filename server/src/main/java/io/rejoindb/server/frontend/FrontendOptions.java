@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param authenticationTimeout how long a connection may stay open without authenticating
  * @param stallTimeout how long a connection may keep memory without progress while others lack it
  * @param memoryBudgetBytes what all connections together may buffer beyond their allowances
- * @param workerLoopCount the event loops over which connections spread under load
+ * @param workerLoopCount the event loops over which connections spread under load; may be 0
  */
 record FrontendOptions(
     Duration holdTimeout,
@@ -19,6 +19,10 @@ record FrontendOptions(
     long memoryBudgetBytes,
     int workerLoopCount) {
   static FrontendOptions createDefault() {
+    return createDefault(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+  }
+
+  static FrontendOptions createDefault(int workerLoopCount) {
     Runtime runtime = Runtime.getRuntime();
     return new FrontendOptions(
         // Jedis sends a request again after 2 s, so a hold must end before that.
@@ -27,6 +31,6 @@ record FrontendOptions(
         Duration.ofSeconds(10),
         10_000,
         Math.min(runtime.maxMemory() / 4, 512 << 20),
-        Math.clamp(runtime.availableProcessors() / 2, 1, 8));
+        workerLoopCount);
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What client connections need from their process, apart from records. Thread-safe. */
-interface LocalReplica {
+public interface LocalReplica {
   /** Returns the session while this process is the serving leader. */
   @Nullable ServingSession findSession();
 

@@ -31,6 +31,7 @@ import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;
+import io.rejoindb.server.warmup.LeaderWarmUp;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -240,6 +241,10 @@ final class DataMember implements Member {
       }
       if (!Objects.equals(previous.leader(), current.leader())) {
         gossip.onLeaderChanged(current.leader());
+        // Not before the group has a leader, so that it takes no CPU time from a recovery.
+        if (current.leader() != null && node.getConfig().get(Settings.WARM_UP_LEADERS)) {
+          LeaderWarmUp.startOnce(() -> node.getView(group).session() == null);
+        }
       }
     }
 
