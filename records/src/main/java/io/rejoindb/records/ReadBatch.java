@@ -35,6 +35,7 @@ final class ReadBatch extends RequestBatch {
   }
 
   State state = State.WAITING;
+  boolean hasBeenOnWorker;
 
   /**
    * Keys that expire after this time count as live. It is not renewed when the batch waits for the

@@ -104,10 +104,29 @@ final class ReadLane {
     ReadBatch.TurnResult result = batch.executeFromCache(session.store());
     finishTurn(session, batch, result);
     if (result == ReadBatch.TurnResult.NEEDS_WORKER) {
+      absorbReadyBatches(batch);
       batch.state = ReadBatch.State.ON_WORKER;
       service.getReadWorkers().execute(batch.isNextRequestScan(), () -> runWorker(session, batch));
     }
     return true;
+  }
+
+  /**
+   * Appends the ready batches after {@code head} to it, so that they share its hand-off to a
+   * worker. Only before its first hand-off: a batch that kept growing would never be released.
+   */
+  private void absorbReadyBatches(ReadBatch head) {
+    if (head.hasBeenOnWorker) {
+      return;
+    }
+    head.hasBeenOnWorker = true;
+    batches.removeFirst();
+    while (isReady()) {
+      ReadBatch next = batches.removeFirst();
+      head.requests.addAll(next.requests);
+      head.timeMillis = Math.max(head.timeMillis, next.timeMillis);
+    }
+    batches.addFirst(head);
   }
 
   private void runWorker(ActiveSession session, ReadBatch batch) {

@@ -36,6 +36,24 @@ class PipelineTest extends ServingFixture {
   }
 
   @Test
+  void keepsTheOrderOfReadBatchesThatShareAWorker() {
+    client.call("SET a 1");
+    client.setCanAcceptReplies(false);
+    var first = client.send("GET missing");
+    var second = client.send("KEYS *", "GET a");
+    var third = client.send("GET a");
+    client.waitForSubmission();
+    assertThat(leader.connect().call("GET a")).isEqualTo("1");
+    client.setCanAcceptReplies(true);
+    var fourth = client.send("INCR a", "GET a");
+
+    assertThat(formatAll(first)).containsExactly("nil");
+    assertThat(formatAll(second)).containsExactly("[a]", "1");
+    assertThat(formatAll(third)).containsExactly("1");
+    assertThat(formatAll(fourth)).containsExactly("2", "2");
+  }
+
+  @Test
   void proposesLaterWritesWithoutWaitingForEarlierCommits() {
     leader.setCommitHeld(true);
     var first = client.send("SET a 1", "GET a", "GET b");
