@@ -113,6 +113,7 @@ public final class Frontend {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new EarlyInput());
                     // A channel can change its event loop only once its registration is complete.
                     coreLoop.execute(() -> acceptChannel(channel));
                   }
@@ -175,6 +176,9 @@ public final class Frontend {
         () -> {
           tlsInitializer.accept(channel);
           channel.pipeline().addLast(new ClientConnection(context, loop, channel, id));
+          if (channel.isOpen()) {
+            channel.pipeline().remove(EarlyInput.class);
+          }
         });
   }
 

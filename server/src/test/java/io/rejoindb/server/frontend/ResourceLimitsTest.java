@@ -140,6 +140,19 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
+  void answersClientsThatShutDownTheirOutputRightAfterConnecting() throws IOException {
+    startLeader();
+
+    for (int connectionIndex = 0; connectionIndex < 500; connectionIndex++) {
+      try (RespSocket socket = server.connect()) {
+        socket.send("ECHO hello");
+        socket.shutdownOutput();
+        assertThat(socket.receive()).isEqualTo("hello");
+      }
+    }
+  }
+
+  @Test
   void freesConnectionsThatCloseWhileTheyMoveOrWait() throws IOException {
     startLeader();
 
