@@ -41,7 +41,7 @@ final class LogRetention {
   }
 
   /** Compacts {@code log}, never beyond what {@code store} has flushed. */
-  void compact(Log log, StateStore store) throws IOException {
+  void compact(Log log, StateStore store, long availableBytes) throws IOException {
     LogIndex flushedIndex = store.getFlushedIndex();
     long retainedBytes = updateRetainedBytes(store.getSizeBytes());
     LogIndex unpinnedIndex = flushedIndex;
@@ -49,7 +49,9 @@ final class LogRetention {
       unpinnedIndex = unpinnedIndex.min(pinned.equals(LogIndex.ZERO) ? pinned : pinned.previous());
     }
     log.compact(unpinnedIndex, retainedBytes);
-    log.compact(flushedIndex, options.maxPinnedBytes());
+    // A slow peer must not fill this disk: the log kept for it leaves as much space free.
+    log.compact(
+        flushedIndex, Math.min(options.maxPinnedBytes(), Math.max(retainedBytes, availableBytes)));
     // The flush that this starts is what lets a later call go further.
     if (log.getSizeBytesFrom(flushedIndex.next())
         > Math.min(2 * retainedBytes, options.maxUnflushedBytes())) {

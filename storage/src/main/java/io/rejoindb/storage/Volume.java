@@ -158,7 +158,7 @@ public final class Volume implements ImageProvider, Closeable {
       root.deleteReplacedData();
       Log log = data.log();
       try {
-        retention.compact(log, data.store());
+        retention.compact(log, data.store(), disk.getAvailableBytes());
         log.prepareSegment();
       } catch (DiskFullException full) {
         log.compact(data.store().getFlushedIndex(), 0);

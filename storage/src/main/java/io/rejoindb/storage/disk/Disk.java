@@ -55,6 +55,11 @@ public interface Disk {
   /** Makes the names in {@code directory} durable. */
   void syncDirectory(String directory) throws IOException;
 
+  /** Returns the free space. It only guides what is kept, so a disk need not know it. */
+  default long getAvailableBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Deletes {@code path} and everything under it. Does nothing if {@code path} is missing. */
   default void deleteRecursively(String path) throws IOException {
     if (isDirectory(path)) {

@@ -137,6 +137,11 @@ public final class LocalDisk implements Disk, AutoCloseable {
     }
   }
 
+  @Override
+  public long getAvailableBytes() {
+    return resolve(ROOT).toFile().getUsableSpace();
+  }
+
   /** Releases the lock. Everything that uses a path from {@link #resolve} must be closed first. */
   @Override
   public synchronized void close() {
