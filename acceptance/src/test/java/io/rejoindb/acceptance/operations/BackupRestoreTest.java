@@ -11,8 +11,10 @@ import io.rejoindb.cli.backup.ClusterBackup;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.transport.TestCertificates;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.cluster.PortRange;
@@ -23,11 +25,13 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -107,6 +111,23 @@ class BackupRestoreTest {
         clusters.connect(restoreAndStart(backups.resolve("backup-000003")));
     assertThat(restoredClient.execute(Commands.get("large")).orElseThrow()).isEqualTo(value);
     assertThat(readText(restoredClient, "later")).contains("write");
+  }
+
+  @Test
+  void aBackupOverTlsRestoresEveryGroup() throws Exception {
+    LocalCluster original =
+        clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of("tls.enabled", true));
+    TestCertificates.writeFiles(original.getOptions().directory().resolve("tls"));
+    RejoinClient client = clusters.connect(clusters.start(original));
+    List<String> keys = IntStream.range(0, 20).mapToObj(number -> "order:" + number).toList();
+    keys.forEach(key -> client.execute(Commands.set(key, key)));
+    Path backups = clusters.createDirectory();
+
+    assertThat(createBackup(original, backups).groups()).hasSize(2);
+
+    original.killAll();
+    RejoinClient restoredClient = clusters.connect(restoreAndStart(backups));
+    assertThat(keys).allSatisfy(key -> assertThat(readText(restoredClient, key)).contains(key));
   }
 
   @Test
