@@ -144,11 +144,7 @@ public final class GroupAnalysis {
 
   private Explanation explainObstacle(@Nullable RecoveryObstacle obstacle) {
     if (obstacle == null) {
-      return responders.stream().allMatch(responder -> responder.report().kind() != MemberKind.DATA)
-          ? new Explanation("None of its replicas is running.", "Start its replicas, in any order.")
-          : new Explanation(
-              "No serving leader answered: it is changing, or cannot be reached from here.",
-              "Run status again in a few seconds.");
+      return explainMissingObstacle();
     }
     String names = StatusText.formatNames(obstacle.members());
     String forceRecovery =
@@ -195,6 +191,19 @@ public final class GroupAnalysis {
               "It is electing a leader or recovering: " + obstacle.detail() + ".",
               "Run status again in a few seconds.");
     };
+  }
+
+  private Explanation explainMissingObstacle() {
+    if (responders.stream().anyMatch(responder -> responder.report().kind() == MemberKind.DATA)) {
+      return new Explanation(
+          "No serving leader answered: it is changing, or cannot be reached from here.",
+          "Run status again in a few seconds.");
+    }
+    return members.stream()
+            .allMatch(member -> member.witness() || member.state() == MemberState.UNREACHABLE)
+        ? new Explanation("None of its replicas is running.", "Start its replicas, in any order.")
+        : new Explanation(
+            "None of its replicas has opened its volume.", "See each member's reason.");
   }
 
   private int countDataVoters() {

@@ -135,13 +135,14 @@ public final class StatusText {
     List<GroupStatus> waiting =
         problems.stream()
             .filter(group -> group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS)
+            .filter(group -> !listLossCandidates(group).isEmpty())
             .toList();
     if (waiting.isEmpty()) {
       return "";
     }
     String names =
         waiting.stream()
-            .flatMap(group -> group.waitingFor().stream())
+            .flatMap(group -> listLossCandidates(group).stream())
             .map(MemberName::value)
             .collect(Collectors.joining(" "));
     return "\nWaiting for members: "
@@ -150,5 +151,14 @@ public final class StatusText {
         + "  rejoindb declare-lost --config CONFIG "
         + names
         + "\n";
+  }
+
+  /** An awaited member that answers, such as one with a full disk, is not lost. */
+  private static List<MemberName> listLossCandidates(GroupStatus group) {
+    return group.members().stream()
+        .filter(member -> member.state() == MemberState.UNREACHABLE)
+        .map(MemberStatus::name)
+        .filter(group.waitingFor()::contains)
+        .toList();
   }
 }

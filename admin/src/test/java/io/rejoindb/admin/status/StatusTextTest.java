@@ -40,6 +40,17 @@ class StatusTextTest {
         .endsWith(" orders-399-2");
   }
 
+  @Test
+  void doesNotSuggestDeclaringARunningMemberLost() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.loseQuorum(new GroupId(0), "orders-0-2");
+    cluster.getProcess("orders-0-2").running = true;
+
+    assertThat(formatStatus(cluster))
+        .contains("waits for orders-0-2")
+        .doesNotContain("rejoindb declare-lost");
+  }
+
   private static String formatStatus(FakeCluster cluster) {
     return StatusText.formatCluster(cluster.client.getStatus(), "c.toml", false);
   }
