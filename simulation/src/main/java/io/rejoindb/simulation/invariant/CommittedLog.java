@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.invariant;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
@@ -74,7 +75,8 @@ public final class CommittedLog implements Observer {
 
   private void reportEntry(CoreHost core, HistoryId history, LogEntry entry, boolean startsTerm) {
     if (entry instanceof MembershipEntry membershipEntry) {
-      boolean initialHistory = lastPositions.size() == 1 && membership != null;
+      History coreHistory = core.getStorage().getHistory();
+boolean initialHistory = coreHistory != null && coreHistory.epoch() == 0 && membership != null;
       Origin origin =
           !startsTerm ? Origin.LEADER : initialHistory ? Origin.RECOVERY : Origin.OPERATOR;
       Change change = new Change(membership, membershipEntry, origin);
