@@ -14,6 +14,7 @@ import io.rejoindb.storage.log.Log;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
@@ -24,7 +25,7 @@ public final class ImageImport implements Closeable {
   private final ImageManifest manifest;
   private final DataDirectory staging;
   private final StateStore.Factory stores;
-  private final Runnable onStaged;
+  private final Consumer<LogSummary> onStaged;
   private final CheckpointCopier checkpoint;
   private final Log log;
 
@@ -34,7 +35,7 @@ public final class ImageImport implements Closeable {
       StateStore.Factory stores,
       StorageOptions options,
       long saltSeed,
-      Runnable onStaged)
+      Consumer<LogSummary> onStaged)
       throws IOException {
     this.source = source;
     this.manifest = source.getManifest();
@@ -89,7 +90,7 @@ public final class ImageImport implements Closeable {
     disk.syncDirectory(staging.getStorePath());
     disk.syncDirectory(staging.path());
     disk.syncDirectory(Disk.ROOT);
-    onStaged.run();
+    onStaged.accept(summary);
     return new StagedImage(manifest.historyId(), summary);
   }
 

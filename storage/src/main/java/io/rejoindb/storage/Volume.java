@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.identity.VolumeOwner;
@@ -56,7 +57,7 @@ public final class Volume implements ImageProvider, Closeable {
   private final ReadWriteLock dataLock = new ReentrantReadWriteLock();
 
   private volatile OpenData data;
-  private volatile boolean imageStaged;
+  private volatile @Nullable LogSummary stagedSummary;
   private boolean closed;
 
   private Volume(
@@ -202,25 +203,31 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** Starts to stage {@code source}, replacing a staged image and reusing its matching chunks. */
   public ImageImport beginImport(ImageSource source) throws IOException {
-    imageStaged = false;
+    stagedSummary = null;
     DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
     return new ImageImport(
-        source, staging, stores, options, nextSaltSeed.incrementAndGet(), () -> imageStaged = true);
+        source,
+        staging,
+        stores,
+        options,
+        nextSaltSeed.incrementAndGet(),
+        summary -> stagedSummary = summary);
   }
 
   /** Deletes the staged image or the remains of an import, if there are any. */
   public void discardImage() throws IOException {
-    imageStaged = false;
+    stagedSummary = null;
     disk.deleteRecursively(root.getStagingDirectory());
   }
 
   /** Atomically replaces the log and the store by the image that was staged last. */
   public void installImage() throws IOException {
+    LogSummary expected = stagedSummary;
     checkInvariant(
-        imageStaged, "an image is staged before it is installed", root.getStagingDirectory());
+        expected != null, "an image is staged before it is installed", root.getStagingDirectory());
     try (Closeable _ = lockOpenData(dataLock.writeLock())) {
       root.switchToStagedData();
-      imageStaged = false;
+      stagedSummary = null;
       close();
       try {
         data = new ReplicaDataFormat().open(root.getIdentity().getDataDirectory());
@@ -228,6 +235,11 @@ public final class Volume implements ImageProvider, Closeable {
         throw new IOException("cannot open the installed image", full); // Not repeatable.
       }
       closed = false;
+      // Damage to the last batch looks like a torn tail, but the core counts on every entry.
+      if (!data.summary().equals(expected)) {
+        throw new CorruptDataException(
+            "the installed image is " + data.summary() + ", but " + expected + " was staged");
+      }
     }
   }
 

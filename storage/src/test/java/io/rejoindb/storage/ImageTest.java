@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.image.Chunk;
 import io.rejoindb.storage.image.ChunkRequest;
@@ -21,6 +22,7 @@ import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +77,24 @@ class ImageTest {
     assertThat(target.readFrom(41)).isEqualTo(includeLog ? unapplied : List.of());
     assertThat(target.disk.list(Disk.ROOT)).containsExactly("data-2", "identity-a", "identity-b");
     assertThat(source.disk.list(Disk.ROOT)).containsExactly("data-1", "identity-a", "identity-b");
+  }
+
+  @Test
+  void aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled() throws IOException {
+    stageImage(source.volume.exportImage(true));
+    String logDirectory = "data-2/log";
+    Path segment =
+        target.directory.resolve(logDirectory).resolve(target.disk.list(logDirectory).getLast());
+    byte[] contents = Files.readAllBytes(segment);
+    int lastUsedOffset = contents.length - 1;
+    while (contents[lastUsedOffset] == 0) {
+      lastUsedOffset--;
+    }
+    flipBit(segment, lastUsedOffset);
+
+    assertThatThrownBy(target.volume::installImage)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("was staged");
   }
 
   @Test

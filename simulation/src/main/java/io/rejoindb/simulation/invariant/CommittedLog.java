@@ -76,7 +76,8 @@ public final class CommittedLog implements Observer {
   private void reportEntry(CoreHost core, HistoryId history, LogEntry entry, boolean startsTerm) {
     if (entry instanceof MembershipEntry membershipEntry) {
       History coreHistory = core.getStorage().getHistory();
-boolean initialHistory = coreHistory != null && coreHistory.epoch() == 0 && membership != null;
+      boolean initialHistory =
+          coreHistory != null && coreHistory.epoch() == 0 && membership != null;
       Origin origin =
           !startsTerm ? Origin.LEADER : initialHistory ? Origin.RECOVERY : Origin.OPERATOR;
       Change change = new Change(membership, membershipEntry, origin);

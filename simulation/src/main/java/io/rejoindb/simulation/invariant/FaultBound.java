@@ -18,8 +18,8 @@ import io.rejoindb.simulation.kernel.Trace;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +41,15 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   private final int dataSeatCount;
   private final List<SeatDamage> seats;
   private final Map<HistoryId, LogPosition> lastProposed = new HashMap<>();
-  
-/** The seats that were damaged, or damaged again, since a forced history wrote its first membership. */
-private final Set<Integer> seatsDamagedSinceForce = new HashSet<>();
 
-private final Set<HistoryId> forcedHistories = new HashSet<>();
-private boolean excessTolerated;
+  /**
+   * The seats that were damaged, or damaged again, since a forced history wrote its first
+   * membership.
+   */
+  private final Set<Integer> seatsDamagedSinceForce = new HashSet<>();
+
+  private final Set<HistoryId> forcedHistories = new HashSet<>();
+  private boolean excessTolerated;
 
   FaultBound(
       Trace trace,
@@ -155,10 +158,15 @@ private boolean excessTolerated;
     History history = coordinator.getStorage().getHistory();
     boolean forced =
         history != null && history.epoch() > 0 && !committedLog.hasCommitted(history.id());
-    if (history != null && forced && forcedHistories.add(history.id())) { seatsDamagedSinceForce.clear(); }
-// The operator accepted the damage before the force, but not what followed it.
-int damagedCount = forced ? (int) seatsDamagedSinceForce.stream().filter(seat -> seat < countedSeatCount).count() : countDamaged(countedSeatCount);
-if (!excessTolerated && damagedCount > dataSeatCount / 2) {
+    if (history != null && forced && forcedHistories.add(history.id())) {
+      seatsDamagedSinceForce.clear();
+    }
+    // The operator accepted the damage before the force, but not what followed it.
+    int damagedCount =
+        forced
+            ? (int) seatsDamagedSinceForce.stream().filter(seat -> seat < countedSeatCount).count()
+            : countDamaged(countedSeatCount);
+    if (!excessTolerated && damagedCount > dataSeatCount / 2) {
       throw new BeyondFaultBound(coordinator + " recovers with " + damagedCount + " damaged");
     }
   }
@@ -200,7 +208,7 @@ if (!excessTolerated && damagedCount > dataSeatCount / 2) {
       trace.recordDecision("bound", () -> member + " is damaged");
     }
     getSeat(member).markDamaged(lastProposed);
-seatsDamagedSinceForce.add(member.seatIndex());
+    seatsDamagedSinceForce.add(member.seatIndex());
   }
 
   private int countDamaged(int seatCount) {
