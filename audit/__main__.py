@@ -1,0 +1,83 @@
+"""Records clients' requests while real processes fail, and checks them against the promises."""
+
+import argparse
+import gc
+import pathlib
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+
+from .history import History
+from .report import check_history
+from .run import run_audit
+
+REPOSITORY_ROOT = pathlib.Path(__file__).resolve().parent.parent
+PORTS_PER_RUN = 150
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="orders faults")
+    parser.add_argument(
+        "--base-port", type=int, default=23000, help=f"the first of {2 * PORTS_PER_RUN} ports"
+    )
+    parser.add_argument("--directory", help="where to create the temporary directory")
+    parser.add_argument("--check", type=pathlib.Path, help="only check this history.json")
+    return parser.parse_args()
+
+
+def record_and_check(launcher, directory, base_port, witness_count, seed):
+    gc.disable()  # The history only grows, and collections would pause every client.
+    history = History()
+    directory.mkdir()
+    try:
+        run_audit(launcher, directory, base_port, witness_count, seed, history)
+    except Exception:
+        return False, ["the run did not complete", traceback.format_exc()]
+    finally:
+        history.save_to(directory / "history.json")
+    return check_history(history)
+
+
+def run_both_configurations(arguments):
+    """Returns the result with and without a witness, by name. Evidence of a failure is kept."""
+    subprocess.run([REPOSITORY_ROOT / "rejoindb", "--version"], check=True)
+    # This launcher never rebuilds, so a source change during the run has no effect.
+    launcher = (REPOSITORY_ROOT / ".build" / "current").resolve() / "rejoindb"
+    root = pathlib.Path(tempfile.mkdtemp(prefix="rejoindb-audit-", dir=arguments.directory))
+    print(f"seed {arguments.seed}, directory {root}", flush=True)
+    with ProcessPoolExecutor(2) as executor:
+        futures = {
+            name: executor.submit(
+                record_and_check,
+                launcher,
+                root.resolve() / name,
+                arguments.base_port + witness_count * PORTS_PER_RUN,
+                witness_count,
+                arguments.seed + witness_count,
+            )
+            for witness_count, name in enumerate(["without-witness", "with-witness"])
+        }
+        results = {name: future.result() for name, future in futures.items()}
+    if all(has_passed for has_passed, _ in results.values()):
+        shutil.rmtree(root)
+    return results
+
+
+def main():
+    arguments = parse_arguments()
+    if arguments.check:
+        results = {arguments.check: check_history(History.load_from(arguments.check))}
+    else:
+        results = run_both_configurations(arguments)
+    for name, (has_passed, lines) in results.items():
+        print(f"\n{name}: {'passed' if has_passed else 'FAILED'}", *lines, sep="\n  ")
+    return 0 if all(has_passed for has_passed, _ in results.values()) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,201 @@
+"""Faults within the documented bound. Each starts on a healthy cluster and hits the leader."""
+
+import signal
+import time
+
+from . import volumes
+from .cluster import WITNESS_NAME
+
+SUPERSEDED_EXIT_CODE = 5
+
+
+def kill_two(injector):
+    names = injector.list_leader_first()[:2]
+    injector.cluster.stop_members(names)
+    injector.wait_for_write()
+    injector.cluster.start_members(names)
+
+
+def terminate_leader(injector):
+    names = injector.list_leader_first()[:1]
+    injector.cluster.stop_members(names, signal.SIGTERM)
+    injector.cluster.start_members(names)
+
+
+def pause_leader(injector):
+    for _ in range(3):
+        names = injector.list_leader_first()[:1]
+        injector.cluster.signal_members(names, signal.SIGSTOP)
+        time.sleep(injector.random.choice([0.3, 0.6, 2.5]))
+        injector.cluster.signal_members(names, signal.SIGCONT)
+        injector.wait_for_write()
+
+
+def pause_majority(injector):
+    names = injector.list_leader_first()[2:]
+    injector.cluster.signal_members(names, signal.SIGSTOP)
+    time.sleep(0.1)
+    with injector.expect_no_service("lost_quorum", injector.cluster.list_members()):
+        time.sleep(2)
+    injector.cluster.signal_members(names, signal.SIGCONT)
+
+
+def wipe_and_corrupt(injector):
+    cluster = injector.cluster
+    wiped, corrupted = injector.random.sample(injector.list_leader_first()[:2], 2)
+    cluster.stop_members([wiped, corrupted])
+    cluster.volumes[wiped] = volumes.create_empty_volume(cluster)
+    volumes.corrupt_volume(cluster.volumes[corrupted])
+    cluster.start_members([wiped, corrupted])
+    cluster.wait_until_ready([wiped, corrupted])
+    # Corruption is found only when it is read. The digest reads every row, and may be incomplete.
+    cluster.run_tool("verify", "--group", 0, check=False)
+
+
+def clone_running_leader(injector, is_paused=False):
+    cluster = injector.cluster
+    name = cluster.find_leader()
+    zombie = cluster.processes[name]
+    cluster.volumes[name] = volumes.copy_volume(cluster, name)
+    if not is_paused:
+        zombie.send_signal(signal.SIGCONT)
+    cluster.change_address(name)
+    cluster.start_members([name])
+    cluster.wait_until_ready([name])
+    injector.wait_for_write()
+    zombie.send_signal(signal.SIGCONT)
+    injector.record_observation("zombie_exits", name, SUPERSEDED_EXIT_CODE, zombie.wait(60))
+
+
+def clone_paused_leader(injector):
+    clone_running_leader(injector, is_paused=True)
+
+
+def share_volume(injector):
+    cluster = injector.cluster
+    name = cluster.find_leader()
+    lock_holder = cluster.processes[name]
+    cluster.change_address(name)
+    with injector.expect_no_service("unproven_process", [name]):
+        cluster.start_members([name])
+        cluster.wait_for_state(name, "waiting_for_lock")
+    lock_holder.kill()
+
+
+def swap_volumes(injector, names, restarted_names):
+    """Exchanges the volumes of two `names` during a restart, then replaces them by empty ones."""
+    cluster = injector.cluster
+    cluster.stop_members(restarted_names)
+    cluster.volumes.update(zip(names, [cluster.volumes[name] for name in reversed(names)]))
+    digests = [volumes.compute_digest(cluster.volumes[name]) for name in names]
+    with injector.expect_no_service("unproven_process", names):
+        injector.start_in_random_order(restarted_names)
+        for name in names:
+            cluster.wait_for_state(name, "refused")
+        injector.wait_for_write()
+        cluster.stop_members(names, signal.SIGTERM)
+    for name, digest in zip(names, digests):
+        actual_digest = volumes.compute_digest(cluster.volumes[name])
+        injector.record_observation("refused_volume_unchanged", name, digest, actual_digest)
+        cluster.volumes[name] = volumes.create_empty_volume(cluster)
+    cluster.start_members(names)
+
+
+def swap_across_groups(injector):
+    names = [injector.cluster.find_leader(), injector.cluster.list_members(group=1)[0]]
+    swap_volumes(injector, names, names)
+
+
+def swap_in_cold_restart(injector):
+    names = injector.list_leader_first()
+    swap_volumes(injector, names[:2], names + injector.list_witnesses())
+
+
+def restart_site(injector):
+    names = list(injector.cluster.ports)
+    injector.cluster.stop_members(names)
+    injector.start_in_random_order(names)
+
+
+def restart_during_recovery(injector):
+    """Rolls two volumes back to an earlier generation, and kills members while they recover."""
+    cluster = injector.cluster
+    names = injector.list_leader_first()
+    snapshots = volumes.take_snapshots(cluster, names[:2])
+    cluster.stop_members(names[:2])
+    cluster.start_members(names[:2])
+    injector.wait_for_write()
+    cluster.wait_until_ready(names)
+    cluster.stop_members(names)
+    cluster.volumes.update(snapshots)
+    cluster.start_members(names)
+    for _ in range(4):
+        victims = injector.random.sample(names, injector.random.randint(1, 3))
+        cluster.wait_for_state(victims[0], "running")
+        time.sleep(injector.random.uniform(0, 0.5))
+        cluster.stop_members(victims)
+        cluster.start_members(victims)
+
+
+def hide_last_holder(injector):
+    """The example of docs/guarantees.md: after the rollback only one volume has the last writes."""
+    cluster = injector.cluster
+    names = injector.list_leader_first()
+    holder = injector.random.choice(names[:3])
+    rolled_back_names = [name for name in names[:3] if name != holder]
+    snapshots = volumes.take_snapshots(cluster, rolled_back_names)
+    injector.wait_for_write()
+    cluster.signal_members(names[3:], signal.SIGSTOP)
+    injector.wait_for_write()
+    time.sleep(0.5)
+    cluster.stop_members(names + injector.list_witnesses())
+    cluster.volumes.update(snapshots)
+    with injector.expect_no_service("recovery_waits", names):
+        injector.start_in_random_order(rolled_back_names + names[3:] + injector.list_witnesses())
+        injector.wait_in_refusal(rolled_back_names + names[3:])
+    cluster.start_members([holder])
+
+
+def lose_member(injector):
+    """A follower misses a cold restart. The witness or `declare-lost` stands in for it."""
+    cluster = injector.cluster
+    *survivors, lost_name = injector.list_leader_first()
+    cluster.stop_members([*survivors, lost_name, *injector.list_witnesses()])
+    if cluster.has_witness:
+        injector.start_in_random_order([*survivors, WITNESS_NAME])
+    else:
+        with injector.expect_no_service("recovery_waits", survivors):
+            injector.start_in_random_order(survivors)
+            injector.wait_in_refusal(survivors)
+        cluster.run_tool("declare-lost", lost_name)
+    injector.wait_for_write()
+    cluster.volumes[lost_name] = volumes.create_empty_volume(cluster)
+    cluster.start_members([lost_name])
+
+
+def wipe_two_in_cold_restart(injector):
+    cluster = injector.cluster
+    names = injector.list_leader_first() + injector.list_witnesses()
+    cluster.stop_members(names)
+    for name in (names[0], names[-1]):
+        cluster.volumes[name] = volumes.create_empty_volume(cluster)
+    injector.start_in_random_order(names)
+
+
+FAULTS = [
+    kill_two,
+    terminate_leader,
+    pause_leader,
+    pause_majority,
+    wipe_and_corrupt,
+    clone_running_leader,
+    clone_paused_leader,
+    share_volume,
+    swap_across_groups,
+    swap_in_cold_restart,
+    restart_site,
+    restart_during_recovery,
+    hide_last_holder,
+    lose_member,
+    wipe_two_in_cold_restart,
+]

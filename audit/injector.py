@@ -1,0 +1,64 @@
+"""The steps that faults are made of, and the observations that they record."""
+
+import contextlib
+import random
+import time
+
+from . import keys, volumes, workloads
+from .client import Client
+from .cluster import WITNESS_NAME
+
+# Longer than timing.witness_delay, after which a recovery may go without a member.
+REFUSAL_SECONDS = 5
+
+
+class Injector:
+    def __init__(self, cluster, history, seed):
+        self.cluster = cluster
+        self.history = history
+        self.random = random.Random(seed)
+
+    def list_leader_first(self):
+        """Returns the data members of group 0: the leader, then the others in random order."""
+        leader = self.cluster.find_leader()
+        followers = [name for name in self.cluster.list_members() if name != leader]
+        return [leader, *self.random.sample(followers, len(followers))]
+
+    def list_witnesses(self):
+        return [WITNESS_NAME] if self.cluster.has_witness else []
+
+    def start_in_random_order(self, names):
+        for name in self.random.sample(names, len(names)):
+            self.cluster.start_members([name])
+            time.sleep(self.random.uniform(0, 0.2))
+
+    def wait_for_write(self):
+        client = Client(self.cluster, self.history)
+        key, element = keys.choose_key("list"), workloads.create_element()
+        client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
+        client.close()
+
+    def wait_until_repaired(self):
+        """The documented end of damage: all members vote, and a later entry has committed."""
+        self.cluster.wait_until_ready(list(self.cluster.ports))
+        self.wait_for_write()
+        time.sleep(0.3)
+        volumes.delete_detached_volumes(self.cluster)
+
+    def record_observation(self, promise, subject, expected, actual):
+        self.history.add_event(
+            "observation", promise=promise, subject=subject, expected=expected, actual=actual
+        )
+
+    @contextlib.contextmanager
+    def expect_no_service(self, promise, names):
+        """No data command that starts and ends within the block may succeed on `names`."""
+        start = time.monotonic()
+        yield
+        ports = [self.cluster.ports[name] for name in names]
+        self.history.add_event("no_service", promise=promise, ports=ports, start=start)
+
+    def wait_in_refusal(self, names):
+        for name in names:
+            self.cluster.wait_for_state(name, "running")
+        time.sleep(REFUSAL_SECONDS)

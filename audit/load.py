@@ -1,0 +1,64 @@
+"""Runs the workloads on threads, and reads every list back."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from . import keys, workloads
+from .client import Client, PinnedClient
+
+ROUTED_WORKLOADS = [
+    *[workloads.run_lists, workloads.run_tokens, workloads.run_transactions] * 2,
+    *[workloads.run_conditions, workloads.run_expiry] * 2,
+    workloads.run_pipelines,
+    workloads.run_window_writes,
+    workloads.run_window_reads,
+    workloads.run_large_writes,
+]
+PINNED_WORKLOADS = [workloads.run_pipelines, workloads.run_reads]
+STEP_INTERVAL_SECONDS = 0.004
+
+
+class Load:
+    """A context manager. An exception in a workload is raised on exit."""
+
+    def __init__(self, cluster, history):
+        self._jobs = [(workload, Client(cluster, history)) for workload in ROUTED_WORKLOADS]
+        self._jobs += [
+            (workload, PinnedClient(cluster, history, name))
+            for workload in PINNED_WORKLOADS
+            for name in cluster.list_members()
+        ]
+        self._stop_event = threading.Event()
+        self._executor = ThreadPoolExecutor(len(self._jobs))
+        self._futures = []
+
+    def __enter__(self):
+        self._futures = [self._executor.submit(self._run_workload, *job) for job in self._jobs]
+
+    def __exit__(self, *_):
+        self._stop_event.set()
+        self._executor.shutdown()
+        for future in self._futures:
+            future.result()
+
+    def _run_workload(self, workload, client):
+        for _ in workload(client):
+            if self._stop_event.is_set():
+                break
+            time.sleep(STEP_INTERVAL_SECONDS)
+        client.close()
+
+
+def read_back(cluster, history, phase):
+    """Reads every list key that any request has named, and the window."""
+    words = {word for request in history.requests for word in request.command}
+    client = Client(cluster, history, phase)
+    for word in words:
+        if ":list:" in word:
+            client.retry_command("GET", word)
+        elif ":copy:" in word and word.count(":") == 3 and word.endswith(":0"):
+            client.retry_command("MGET", *keys.list_copy_keys(word[:-2]))
+    if phase == "final":
+        client.retry_command("RJ.RANGE", keys.WINDOW_PREFIX, "LIMIT", 100)
+    client.close()

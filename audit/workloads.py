@@ -1,0 +1,131 @@
+"""What clients send. Each generator makes one step per iteration.
+
+Most writes append a unique element to a string, so that its final value shows which writes
+happened, how often and in which order.
+"""
+
+import itertools
+import os
+import random
+import time
+
+from . import keys
+
+_serial_numbers = itertools.count()
+_expiring_keys = []
+
+
+def create_element():
+    return f"{next(_serial_numbers):x},"
+
+
+def create_list_command(key):
+    return ["APPEND", key, create_element()] if random.random() < 0.5 else ["GET", key]
+
+
+def run_lists(client):
+    while True:
+        yield client.run_command(*create_list_command(keys.choose_key("list")))
+
+
+def run_reads(client):
+    """Never blocks on a write, so a read is in flight whenever the leader is paused."""
+    while True:
+        yield client.run_command("GET", keys.choose_key("list"))
+
+
+def run_pipelines(client):
+    while True:
+        pipeline_keys = [keys.choose_key("list") for _ in range(2)]
+        commands = [create_list_command(random.choice(pipeline_keys)) for _ in range(12)]
+        commands += [create_transaction(keys.choose_key("copy")) for _ in range(3)]
+        yield client.run_pipeline(commands)
+
+
+def run_tokens(client):
+    """Repeats each write until it succeeds, and replays or misuses earlier tokens."""
+    stream_id = os.urandom(16)
+    sent_commands = []
+    for number in itertools.count():
+        sequenced_token = b"\x01" + stream_id + number.to_bytes(8, "big")
+        token = random.choice([sequenced_token, os.urandom(8)]).decode("latin-1")
+        key = keys.choose_key("list")
+        sent_commands.append(["RJ.ONCE", key, token, "APPEND", key, create_element()])
+        while not client.run_command(*sent_commands[-1]).is_successful:
+            yield
+        replay = random.choice(sent_commands[-500:])
+        is_misuse = random.random() < 0.2
+        yield client.run_command(*replay[:-1], create_element() if is_misuse else replay[-1])
+
+
+def create_transaction(key):
+    element = create_element()
+    copy_keys = keys.list_copy_keys(key)
+    command = ["RJ.TXN", key]
+    for copy_key in copy_keys:
+        command += ["DO", 3, "APPEND", copy_key, element]
+    # INCR fails on a list, which must undo the appends.
+    return command + ["DO", 2, "INCR" if random.random() < 0.2 else "RJ.VERSION", copy_keys[0]]
+
+
+def run_transactions(client):
+    while True:
+        key = keys.choose_key("copy")
+        element = create_element()
+        appends = [["APPEND", copy_key, element] for copy_key in keys.list_copy_keys(key)]
+        yield client.run_pipeline([["MULTI"], *appends, ["EXEC"]])
+        yield client.run_command(*create_transaction(key))
+        yield client.run_command("MGET", *keys.list_copy_keys(key))
+
+
+def run_conditions(client):
+    while True:
+        key = keys.choose_key("list")
+        watch, read = client.run_pipeline([["WATCH", key], ["GET", key]])
+        if watch.is_successful and read.is_successful:
+            yield client.run_pipeline([["MULTI"], ["APPEND", key, create_element()], ["EXEC"]])
+        else:
+            client.close()
+        read = client.run_command("RJ.GET", key)
+        if read.is_successful:
+            condition = ["IF", key, "VERSION", read.reply[0] if read.reply else 0]
+            client.run_command("RJ.TXN", key, *condition, "DO", 3, "APPEND", key, create_element())
+        yield
+
+
+def run_expiry(client):
+    while True:
+        key = f"{keys.choose_key('expiry')}:{next(_serial_numbers)}"
+        _expiring_keys.append(key)
+        yield client.run_command("SET", key, "x", "PX", random.choice([5, 30, 200, 1500]))
+        for _ in range(6):
+            age = int(random.expovariate(0.15)) % len(_expiring_keys)
+            name = "PERSIST" if random.random() < 0.05 else "GET"
+            yield client.run_command(name, _expiring_keys[-1 - age])
+
+
+def run_window_writes(client):
+    """Step n atomically adds row n and deletes the oldest. Only one client may run this."""
+    for step in itertools.count():
+        key = keys.format_window_key(step)
+        oldest_key = keys.format_window_key(step - keys.WINDOW_ROW_COUNT)
+        transaction = ["RJ.TXN", key, "DO", 2, "DEL", oldest_key, "DO", 3, "SET", key, step]
+        while not client.run_command("RJ.ONCE", key, f"window-{step}", *transaction).is_successful:
+            yield
+        yield
+
+
+def run_window_reads(client):
+    while True:
+        command = ["RJ.RANGE", keys.WINDOW_PREFIX, "LIMIT", random.choice([1, 7, 100])]
+        if random.random() < 0.5:
+            command += ["AFTER", keys.format_window_key(random.randrange(keys.WINDOW_KEY_COUNT))]
+        yield client.run_command(*command, *random.choice([[], ["REVERSE"]]))
+
+
+def run_large_writes(client):
+    """Writes up to 3 MiB/s, so that logs are compacted and rejoining needs snapshots."""
+    for number in itertools.count():
+        key = f"{keys.WINDOW_PREFIX[:-1]}-padding:{number % 64}"
+        yield client.run_command("SETRANGE", key, 128 * 1024, number)
+        time.sleep(0.04)
