@@ -6,7 +6,7 @@ from .. import keys
 
 
 def compute_page(step_count, command):
-    """Returns the [key, value] rows of the page after `step_count` steps, and whether more follow."""
+    """Returns the [key, value] rows after `step_count` steps, and whether more follow."""
     steps = range(max(0, step_count - keys.WINDOW_ROW_COUNT), step_count)
     is_reversed = "REVERSE" in command
     rows = sorted(([keys.format_window_key(n), str(n)] for n in steps), reverse=is_reversed)

@@ -1,0 +1,65 @@
+# The independent check
+
+## Problem
+
+The simulator, the history checker and the acceptance tests were written with the product, and share its
+assumptions. A second opinion needs its own list of promises, its own client and its own checker, and a
+reading of the code that looks for a losing sequence of events.
+
+## Design of `audit/`
+
+The promises and their checks are in [testing.md](../docs/testing.md#the-independent-audit).
+
+| Option | Result |
+| --- | --- |
+| A general linearizability search over registers | Not built. It is exponential in the writes of unknown outcome, and a run has over 1,000. |
+| Append unique elements to strings | Chosen. The final value is the only possible order, `APPEND` replies with the position, and every check is a sort or a lookup. It shows which unknown and rejected writes were applied, and how often. |
+
+Besides the clients that follow redirections, two stay on each member's address with a 30 s timeout. Without
+them, nobody would be waiting at a paused leader or a zombie when it resumes.
+
+## Findings
+
+Both bugs were found by reading and reproduced in unit tests before they were fixed. No recorded history
+showed either.
+
+| Finding | Sequence | Fix |
+| --- | --- | --- |
+| `RJ.ONCE` ran twice | Sequenced token 9 is stored in a run row. Token 5 arrives a token generation later, and gets a single row. The run row expires. A new leader finds no run, takes 5 for the stream's highest number, and skips the lookup. | A late token also writes an empty run into its own generation; the format is unchanged. `OnceTest.lateSequencedTokenOutlivesTheHigherOnesOfItsStream` |
+| A pipelined read could see a later write | `GET k`, `SET k` share an entry whose outcome becomes unknown. The write gets `UNKNOWNOUTCOME`; the read was held and resubmitted. The same process leads again, and commits the entry. | The read gets `NOTAPPLIED`. `PipelineTest.readBeforeAWriteOfUnknownOutcomeIsNotExecutedAgain` |
+
+The documents promised more than the product does in five places, and were corrected:
+
+- A volume that is refused for its history has been opened, so it is not byte-identical.
+- `NOTAPPLIED`, and the Java client's `NotAppliedException`, say nothing of an earlier attempt with the token.
+- `MULTI` does not roll back when a command reaches a size limit.
+- `TOKENREUSED` is detected only within a group.
+- Versions can repeat after a `force-recover` whose epoch was used before.
+
+One suspicion is open and was not reproduced. `backup` takes the index that it must reach from the leader's
+status, which no quorum confirms. It would miss acknowledged writes if a deposed leader resumed from a pause
+during that request, the new leader did not answer, and the chosen source was behind too.
+
+Read without a finding: elections, replication, ReadIndex, membership and recovery in the core; the identity
+files, log tail and image install; the row cache, gap index, overlay, `WATCH` and the logged clock; the
+process life cycle and the peer handshake. Reading is weak evidence for the core; the simulator is the stronger.
+
+## The replaced test
+
+`FaultBoundTest.declarationOfLiveVoterEndsWithItsHolders` replaced a test that expected a write to be lost,
+and switched the fault bound off to show it. The new one runs the same faults, counts them as within the
+bound, and requires a refusal and then convergence with every invariant on. It is stricter. Applied to the
+core before the fix (e6f2025), it fails with `AcknowledgedWritesSurvive`.
+
+## Rounds
+
+On 8 cores of a shared 32-core AMD EPYC VM, with volumes on tmpfs. Each row has 15 faults, and 18 checks that
+each failed on a falsified history.
+
+| Commit | Seed | Witness | Requests | Successful | Appends of unknown outcome (applied) | Refusals checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 48c5b6b | 11 | no | 267,585 | 86,470 | 1,197 (251) | 15,766 | 0 |
+| 48c5b6b | 11 | yes | 263,018 | 82,238 | 1,197 (212) | 11,799 | 0 |
+
+Two earlier runs failed for mistakes in the audit: it parsed a metric wrongly, and its role test used one
+token with two keys.
