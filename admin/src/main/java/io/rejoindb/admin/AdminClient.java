@@ -109,7 +109,7 @@ public final class AdminClient {
 
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
-    return new ClusterSurvey(config.getLayout(), gateway).observeGroups(groups);
+    return new StatusCollector(config.getLayout(), gateway).observeGroups(groups);
   }
 
   /** Sends {@code action} to the process that gave {@code target}, which must have an address. */

@@ -9,12 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The connections that carry one group's calls: one per {@link Lane} to the leader, opened on first
- * use, and those to former leaders, which stay open while they still deliver replies.
+ * The connections that carry one group's calls: one per {@link TrafficClass} to the leader, opened
+ * on first use, and those to former leaders, which stay open while they still deliver replies.
  */
 final class GroupConnections {
   /** After this silence the client probes for another leader, and leaves a former leader. */
-  static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** After this silence a connection is assumed broken. Above the server's hold time. */
   static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -22,7 +22,7 @@ final class GroupConnections {
   private final IoContext context;
   private final int groupId;
   private final Consumer<Throwable> leaderFailureListener;
-  private final Map<Lane, Connection> leaderConnections = new EnumMap<>(Lane.class);
+  private final Map<TrafficClass, Connection> leaderConnections = new EnumMap<>(TrafficClass.class);
   private final List<Connection> openConnections = new ArrayList<>();
 
   GroupConnections(IoContext context, int groupId, Consumer<Throwable> leaderFailureListener) {
@@ -31,12 +31,12 @@ final class GroupConnections {
     this.leaderFailureListener = leaderFailureListener;
   }
 
-  Connection getOrOpen(Lane lane, ServerAddress leader) {
-    Connection connection = leaderConnections.get(lane);
+  Connection getOrOpen(TrafficClass trafficClass, ServerAddress leader) {
+    Connection connection = leaderConnections.get(trafficClass);
     if (connection == null) {
       connection = new Connection(context, leader, this::onConnectionClosed);
       connection.open(List.<byte[][]>of(context.identity().createSessionRequest(groupId)));
-      leaderConnections.put(lane, connection);
+      leaderConnections.put(trafficClass, connection);
       openConnections.add(connection);
     }
     return connection;
@@ -64,7 +64,7 @@ final class GroupConnections {
 
   boolean isLeaderSilent(long nowNanos) {
     for (Connection connection : leaderConnections.values()) {
-      if (connection.getSilenceNanos(nowNanos) > SUSPICION_NANOS) {
+      if (connection.getSilenceNanos(nowNanos) > PROBE_DELAY_NANOS) {
         return true;
       }
     }
@@ -78,7 +78,7 @@ final class GroupConnections {
       boolean isStale =
           leaderConnections.containsValue(connection)
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
-              : silenceNanos > SUSPICION_NANOS || connection.getPendingCount() == 0;
+              : silenceNanos > PROBE_DELAY_NANOS || connection.getPendingCount() == 0;
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
       }

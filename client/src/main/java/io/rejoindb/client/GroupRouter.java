@@ -40,7 +40,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private @Nullable ServerAddress leader;
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
-  private long nextSuspicionNanos = System.nanoTime();
+  private long nextProbeNanos = System.nanoTime();
   private long nextWatermarkNanos = System.nanoTime();
   private boolean isWatermarkStale;
 
@@ -71,7 +71,8 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearch();
       return;
     }
-    Connection connection = connections.getOrOpen(Lane.selectLane(call.command), leader);
+    Connection connection =
+        connections.getOrOpen(TrafficClass.selectTrafficClass(call.command), leader);
     if (connection.getPendingCount() < context.settings().maxQueuedCalls()) {
       connection.send(call);
     } else {
@@ -146,7 +147,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   public void onLeaderFound(ServerAddress address) {
     long nowNanos = System.nanoTime();
     stopSearch();
-    nextSuspicionNanos = nowNanos + GroupConnections.SUSPICION_NANOS;
+    nextProbeNanos = nowNanos + GroupConnections.PROBE_DELAY_NANOS;
     routingFailure = null;
     setLeader(address);
     connections.closeStaleConnections(nowNanos);
@@ -182,7 +183,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   }
 
   private void startSearchIfDue(long nowNanos) {
-    if (nowNanos - nextSuspicionNanos >= 0) {
+    if (nowNanos - nextProbeNanos >= 0) {
       startSearch();
     }
   }

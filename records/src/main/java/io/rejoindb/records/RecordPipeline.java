@@ -20,10 +20,10 @@ public final class RecordPipeline {
   private final RecordService service;
   private final Executor connectionExecutor;
   private final Listener listener;
-  private final ReadLane readLane;
-  private final WriteLane writeLane;
+  private final ConnectionReads reads;
+  private final ConnectionWrites writes;
 
-  /** Requests that are not in a lane yet. */
+  /** Requests that are in neither {@link #reads} nor {@link #writes} yet. */
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
 
   private @Nullable ActiveSession session;
@@ -45,8 +45,8 @@ public final class RecordPipeline {
     this.service = service;
     this.connectionExecutor = connectionExecutor;
     this.listener = listener;
-    readLane = new ReadLane(service, connectionExecutor, listener, this::resume);
-    writeLane = new WriteLane(connectionExecutor, this::resume);
+    reads = new ConnectionReads(service, connectionExecutor, listener, this::resume);
+    writes = new ConnectionWrites(connectionExecutor, this::resume);
   }
 
   /** Adds a request, which starts at the next {@link #flush}. */
@@ -66,7 +66,7 @@ public final class RecordPipeline {
     boolean needsResume =
         session == null
             ? !waitingRequests.isEmpty()
-            : readLane.isReady() && listener.canAcceptReplies();
+            : reads.isReady() && listener.canAcceptReplies();
     if (needsResume && !isResumeScheduled) {
       isResumeScheduled = true;
       connectionExecutor.execute(() -> {
@@ -78,7 +78,7 @@ public final class RecordPipeline {
 
   /** Returns whether every submitted request is done. */
   public boolean isEmpty() {
-    return waitingRequests.isEmpty() && readLane.isEmpty() && writeLane.isEmpty();
+    return waitingRequests.isEmpty() && reads.isEmpty() && writes.isEmpty();
   }
 
   private void resume() {
@@ -86,7 +86,7 @@ public final class RecordPipeline {
       waitingRequests.forEach(request -> request.complete(Request.Outcome.NOT_LEADER));
       waitingRequests.clear();
     } else {
-      readLane.executeReadyBatches(session);
+      reads.executeReadyBatches(session);
       dispatchRequests(session);
     }
     listener.onProgress();
@@ -96,28 +96,31 @@ public final class RecordPipeline {
     while (!waitingRequests.isEmpty() && tryDispatch(waitingRequests.element())) {
       waitingRequests.remove();
     }
-    writeLane.flush(current);
-    readLane.flush(current);
+    writes.flush(current);
+    reads.flush(current);
   }
 
-  /** Adds {@code request} to a lane, or returns false if it must wait for earlier requests. */
+  /**
+   * Adds {@code request} to the reads or the writes, or returns false if it must wait for earlier
+   * requests.
+   */
   private boolean tryDispatch(Request request) {
     int slot = request.getSlot();
     if (!request.isWrite()) {
-      if (writeLane.isEmpty() || !writeLane.touchesSlot(slot)) {
-        readLane.addRequest(request);
+      if (writes.isEmpty() || !writes.touchesSlot(slot)) {
+        reads.addRequest(request);
         return true;
       }
       // A scan of all keys would hold up every write. And without a write to follow, reads would
       // keep each other in the executor for as long as the connection is busy.
-      if (slot == Request.NO_SLOT || !writeLane.hasPendingWrite()) {
+      if (slot == Request.NO_SLOT || !writes.hasPendingWrite()) {
         return false;
       }
     }
-    if (!readLane.isEmpty() && !readLane.tryMoveRequests(slot, writeLane.getOpenRequests())) {
+    if (!reads.isEmpty() && !reads.tryMoveRequests(slot, writes.getOpenRequests())) {
       return false;
     }
-    writeLane.addRequest(request);
+    writes.addRequest(request);
     return true;
   }
 }

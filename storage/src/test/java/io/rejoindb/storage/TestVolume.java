@@ -33,8 +33,8 @@ final class TestVolume implements Closeable {
     this.volume = openAs(owner);
   }
 
-  Volume openAs(VolumeOwner claimant) throws IOException {
-    return Volume.open(disk, claimant, stores, SMALL, RANDOM);
+  Volume openAs(VolumeOwner expectedOwner) throws IOException {
+    return Volume.open(disk, expectedOwner, stores, SMALL, RANDOM);
   }
 
   void reopen() throws IOException {

@@ -86,8 +86,8 @@ class VolumeTest {
   void anotherMemberGroupOrClusterIsRefused() throws IOException {
     VolumeOwner otherCluster =
         new VolumeOwner(new ClusterId(new UUID(9, 9)), OWNER.group(), OWNER.member());
-    for (VolumeOwner claimant : List.of(createOwner(0, 2), createOwner(1, 1), otherCluster)) {
-      assertRefusedAndUnchanged(claimant, "belongs to member orders-0-1 of group 0");
+    for (VolumeOwner expectedOwner : List.of(createOwner(0, 2), createOwner(1, 1), otherCluster)) {
+      assertRefusedAndUnchanged(expectedOwner, "belongs to member orders-0-1 of group 0");
     }
   }
 
@@ -190,10 +190,11 @@ class VolumeTest {
     assertThat(subject.readFrom(65)).hasSize(56);
   }
 
-  private void assertRefusedAndUnchanged(VolumeOwner claimant, String reason) throws IOException {
+  private void assertRefusedAndUnchanged(VolumeOwner expectedOwner, String reason)
+      throws IOException {
     subject.volume.close();
     Map<Path, String> before = fingerprintTree(directory);
-    assertThatThrownBy(() -> subject.openAs(claimant))
+    assertThatThrownBy(() -> subject.openAs(expectedOwner))
         .isInstanceOf(VolumeRefusedException.class)
         .hasMessageContaining(reason);
     assertThat(fingerprintTree(directory)).isEqualTo(before);

@@ -53,18 +53,18 @@ final class RollbackExperiment {
   /** Runs on a healthy cluster. The first {@code rolledBackCount} members are rolled back. */
   Result run(int rolledBackCount) throws IOException, InterruptedException {
     List<MemberName> writers = members.subList(0, WRITER_COUNT);
-    List<MemberName> outsiders = members.subList(WRITER_COUNT, members.size());
+    List<MemberName> otherMembers = members.subList(WRITER_COUNT, members.size());
     List<MemberName> rolledBack = writers.subList(0, rolledBackCount);
     for (MemberName member : rolledBack) {
       perform(List.of(member), Operation.PAUSE, Operation.SAVE_VOLUME, Operation.RESUME);
     }
-    perform(outsiders, Operation.KILL);
+    perform(otherMembers, Operation.KILL);
     if (!sendToAllKeys(true).stream().allMatch(Optional.of(Reply.OK)::equals)) {
       throw new BenchException("A, B and C did not acknowledge every write");
     }
     perform(writers, Operation.KILL);
     perform(rolledBack, Operation.ROLL_BACK_VOLUME, Operation.START);
-    perform(outsiders, Operation.START);
+    perform(otherMembers, Operation.START);
     ReadCounts withoutIntactCopy = readKeys();
     perform(writers.subList(rolledBackCount, WRITER_COUNT), Operation.START);
     return new Result(withoutIntactCopy, readKeys());

@@ -25,7 +25,7 @@ final class CommandCatalog {
         LocalCommand.create("command|getkeys", -3, (_, words) -> executeGetKeys(words)));
   }
 
-  private static Reply executeInfo(Words words) {
+  private static Reply executeInfo(LocalArguments words) {
     return words.getCount() == 2
         ? Entries.ALL
         : Reply.array(
@@ -34,7 +34,7 @@ final class CommandCatalog {
                 .toList());
   }
 
-  private static Reply executeGetKeys(Words words) {
+  private static Reply executeGetKeys(LocalArguments words) {
     byte[][] arguments = Arrays.copyOfRange(words.values(), 2, words.getCount());
     Command command = CommandTable.find(arguments[0]);
     if (command == null || command.validate(arguments) != null) {

@@ -44,7 +44,7 @@ final class CommandInterpreter {
       lastCommand = command;
       return interpretDataCommand(command, arguments);
     }
-    Words words = new Words(arguments);
+    LocalArguments words = new LocalArguments(arguments);
     LocalCommand localCommand = LocalCommandTable.find(words);
     if (localCommand != null) {
       return interpretLocalCommand(localCommand, words);
@@ -61,7 +61,7 @@ final class CommandInterpreter {
     return Exchange.ofReply(error);
   }
 
-  private Exchange rejectUnknown(Words words) {
+  private Exchange rejectUnknown(LocalArguments words) {
     String name = words.getKeyword(0);
     // A web page can make a browser send HTTP to a loopback port. Its body must not be executed.
     client.isQuitting |= name.equals("post") || name.equals("host:");
@@ -74,7 +74,7 @@ final class CommandInterpreter {
             : Errors.createUnknownSubcommand(words.values()));
   }
 
-  private Exchange interpretLocalCommand(LocalCommand command, Words words) {
+  private Exchange interpretLocalCommand(LocalCommand command, LocalArguments words) {
     if (!command.acceptsWordCount(words.getCount())) {
       return rejectCommand(Errors.createWrongArity(command.name()));
     }

@@ -16,9 +16,9 @@ final class ConnectionCommands {
 
   static List<LocalCommand> createCommands() {
     return List.of(
-        LocalCommand.create("ping", -1, (_, words) -> executePing(words)),
-        LocalCommand.create("echo", 2, (_, words) -> Reply.bulk(words.getBytes(1))),
-        LocalCommand.create("select", 2, (_, words) -> executeSelect(words)),
+        LocalCommand.create("ping", -1, (_, arguments) -> executePing(arguments)),
+        LocalCommand.create("echo", 2, (_, arguments) -> Reply.bulk(arguments.getBytes(1))),
+        LocalCommand.create("select", 2, (_, arguments) -> executeSelect(arguments)),
         LocalCommand.create("quit", -1, Kind.ALWAYS, (client, _) -> executeQuit(client)),
         LocalCommand.create("reset", 1, Kind.ALWAYS, (client, _) -> executeReset(client)),
         // Followers redirect reads in either mode, so that every read is linearizable.
@@ -39,7 +39,7 @@ final class ConnectionCommands {
             2,
             (client, _) -> client.name.isEmpty() ? Reply.NULL : Reply.bulk(client.name)),
         LocalCommand.create(
-            "client|setname", 3, (client, words) -> setName(client, words.getText(2))),
+            "client|setname", 3, (client, arguments) -> setName(client, arguments.getText(2))),
         LocalCommand.create("client|setinfo", 4, ConnectionCommands::executeSetInfo),
         LocalCommand.createNoOp("client|capa", -3),
         LocalCommand.createNoOp("client|no-evict", 3),
@@ -54,16 +54,16 @@ final class ConnectionCommands {
     return Reply.OK;
   }
 
-  private static Reply executePing(Words words) {
-    return switch (words.getCount()) {
+  private static Reply executePing(LocalArguments arguments) {
+    return switch (arguments.getCount()) {
       case 1 -> PONG;
-      case 2 -> Reply.bulk(words.getBytes(1));
+      case 2 -> Reply.bulk(arguments.getBytes(1));
       default -> Errors.createWrongArity("ping");
     };
   }
 
-  private static Reply executeSelect(Words words) {
-    OptionalLong database = words.parseLong(1);
+  private static Reply executeSelect(LocalArguments arguments) {
+    OptionalLong database = arguments.parseLong(1);
     if (database.isEmpty()) {
       return Errors.NOT_AN_INTEGER;
     }
@@ -95,9 +95,9 @@ final class ConnectionCommands {
     return Reply.OK;
   }
 
-  private static Reply executeSetInfo(ClientState client, Words words) {
-    String attribute = words.getKeyword(2);
-    String value = words.getText(3);
+  private static Reply executeSetInfo(ClientState client, LocalArguments arguments) {
+    String attribute = arguments.getKeyword(2);
+    String value = arguments.getText(3);
     if (!ATTRIBUTE.matcher(value).matches()) {
       return createAttributeError(attribute);
     }

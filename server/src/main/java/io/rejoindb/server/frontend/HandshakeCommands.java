@@ -26,19 +26,19 @@ final class HandshakeCommands {
         LocalCommand.create("hello", -1, Kind.HANDSHAKE, HandshakeCommands::executeHello));
   }
 
-  private static Reply executeAuth(ClientState client, Words words) {
-    if (words.getCount() > 3) {
+  private static Reply executeAuth(ClientState client, LocalArguments arguments) {
+    if (arguments.getCount() > 3) {
       return Errors.SYNTAX;
     }
-    String userName = words.getCount() == 3 ? words.getText(1) : "default";
-    byte[] password = words.getBytes(words.getCount() - 1);
+    String userName = arguments.getCount() == 3 ? arguments.getText(1) : "default";
+    byte[] password = arguments.getBytes(arguments.getCount() - 1);
     return authenticate(client, userName, password) ? Reply.OK : WRONG_PASSWORD;
   }
 
-  private static Reply executeHello(ClientState client, Words words) {
+  private static Reply executeHello(ClientState client, LocalArguments arguments) {
     RespVersion version = client.version;
-    if (words.getCount() > 1) {
-      OptionalLong number = words.parseLong(1);
+    if (arguments.getCount() > 1) {
+      OptionalLong number = arguments.parseLong(1);
       if (number.isEmpty()) {
         return Reply.error("ERR Protocol version is not an integer or out of range");
       }
@@ -47,7 +47,7 @@ final class HandshakeCommands {
       }
       version = number.getAsLong() == 2 ? RespVersion.RESP2 : RespVersion.RESP3;
     }
-    Reply result = applyHelloOptions(client, words);
+    Reply result = applyHelloOptions(client, arguments);
     if (result instanceof Reply.SimpleError) {
       return result;
     }
@@ -55,16 +55,16 @@ final class HandshakeCommands {
     return describeServer(client);
   }
 
-  private static Reply applyHelloOptions(ClientState client, Words words) {
+  private static Reply applyHelloOptions(ClientState client, LocalArguments arguments) {
     int userIndex = 0;
     int nameIndex = 0;
     int index = 2;
-    while (index < words.getCount()) {
-      String option = words.getKeyword(index);
-      if (option.equals("auth") && index + 2 < words.getCount()) {
+    while (index < arguments.getCount()) {
+      String option = arguments.getKeyword(index);
+      if (option.equals("auth") && index + 2 < arguments.getCount()) {
         userIndex = index + 1;
         index += 3;
-      } else if (option.equals("setname") && index + 1 < words.getCount()) {
+      } else if (option.equals("setname") && index + 1 < arguments.getCount()) {
         nameIndex = index + 1;
         index += 2;
       } else {
@@ -73,13 +73,15 @@ final class HandshakeCommands {
       }
     }
     if (userIndex > 0
-        && !authenticate(client, words.getText(userIndex), words.getBytes(userIndex + 1))) {
+        && !authenticate(client, arguments.getText(userIndex), arguments.getBytes(userIndex + 1))) {
       return WRONG_PASSWORD;
     }
     if (client.role == null) {
       return HELLO_WITHOUT_AUTH;
     }
-    return nameIndex > 0 ? ConnectionCommands.setName(client, words.getText(nameIndex)) : Reply.OK;
+    return nameIndex > 0
+        ? ConnectionCommands.setName(client, arguments.getText(nameIndex))
+        : Reply.OK;
   }
 
   private static boolean authenticate(ClientState client, String userName, byte[] password) {

@@ -6,7 +6,7 @@ import io.rejoindb.resp.Reply;
  * A command that any process answers without data.
  *
  * @param name in lower case; {@code container|subcommand} for a subcommand
- * @param arity the number of words including the name; if negative, minus the minimum number
+ * @param arity the number of arguments including the name; if negative, minus the minimum number
  */
 record LocalCommand(String name, int arity, Kind kind, Handler handler) {
   /** When a command may run. */
@@ -25,12 +25,12 @@ record LocalCommand(String name, int arity, Kind kind, Handler handler) {
 
   /** Executes a command whose arity is right. */
   interface Handler {
-    Exchange execute(ClientState client, Words words);
+    Exchange execute(ClientState client, LocalArguments arguments);
   }
 
   /** A handler that knows its reply at once. */
   interface ReplyHandler {
-    Reply execute(ClientState client, Words words);
+    Reply execute(ClientState client, LocalArguments arguments);
   }
 
   static LocalCommand create(String name, int arity, ReplyHandler handler) {
@@ -39,7 +39,10 @@ record LocalCommand(String name, int arity, Kind kind, Handler handler) {
 
   static LocalCommand create(String name, int arity, Kind kind, ReplyHandler handler) {
     return new LocalCommand(
-        name, arity, kind, (client, words) -> Exchange.ofReply(handler.execute(client, words)));
+        name,
+        arity,
+        kind,
+        (client, arguments) -> Exchange.ofReply(handler.execute(client, arguments)));
   }
 
   /** Creates a command that is accepted for compatibility and has nothing to do here. */

@@ -31,11 +31,11 @@ final class LocalCommandTable {
 
   private LocalCommandTable() {}
 
-  /** Returns the command or subcommand that {@code words} start with. */
-  static @Nullable LocalCommand find(Words words) {
-    String name = words.getKeyword(0);
-    if (isContainer(name) && words.getCount() > 1) {
-      return COMMANDS.get(name + SUBCOMMAND_SEPARATOR + words.getKeyword(1));
+  /** Returns the command or subcommand that {@code arguments} start with. */
+  static @Nullable LocalCommand find(LocalArguments arguments) {
+    String name = arguments.getKeyword(0);
+    if (isContainer(name) && arguments.getCount() > 1) {
+      return COMMANDS.get(name + SUBCOMMAND_SEPARATOR + arguments.getKeyword(1));
     }
     return name.contains(SUBCOMMAND_SEPARATOR) ? null : COMMANDS.get(name);
   }

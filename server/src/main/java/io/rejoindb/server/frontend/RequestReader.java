@@ -61,7 +61,7 @@ final class RequestReader {
         return null;
       }
       exchange = interpreter.interpretCommand(arguments);
-      commandBytes = exchange.hasRequest() ? 0 : new Words(arguments).getSizeBytes();
+      commandBytes = exchange.hasRequest() ? 0 : new LocalArguments(arguments).getSizeBytes();
     } catch (RequestTooLargeException e) {
       exchange =
           interpreter.rejectCommand(

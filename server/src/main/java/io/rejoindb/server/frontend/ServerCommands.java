@@ -41,10 +41,11 @@ final class ServerCommands {
 
   static List<LocalCommand> createCommands() {
     return List.of(
-        LocalCommand.create("info", -1, (client, words) -> executeInfo(client.context, words)),
+        LocalCommand.create(
+            "info", -1, (client, arguments) -> executeInfo(client.context, arguments)),
         LocalCommand.create("time", 1, (_, _) -> executeTime()),
-        LocalCommand.create("config|get", -3, (_, words) -> executeConfigGet(words)),
-        LocalCommand.create("config|set", -4, (_, words) -> executeConfigSet(words)),
+        LocalCommand.create("config|get", -3, (_, arguments) -> executeConfigGet(arguments)),
+        LocalCommand.create("config|set", -4, (_, arguments) -> executeConfigSet(arguments)),
         // No function or script can be loaded, so none is left afterwards.
         LocalCommand.createNoOp("script|flush", -2),
         LocalCommand.createNoOp("function|flush", -2));
@@ -57,10 +58,10 @@ final class ServerCommands {
         Reply.bulk(Integer.toString(now.getNano() / 1_000)));
   }
 
-  private static Reply executeConfigGet(Words words) {
+  private static Reply executeConfigGet(LocalArguments arguments) {
     Map<String, String> matches = new LinkedHashMap<>();
-    for (int index = 2; index < words.getCount(); index++) {
-      String name = words.getKeyword(index);
+    for (int index = 2; index < arguments.getCount(); index++) {
+      String name = arguments.getKeyword(index);
       if (ENCODING_PARAMETER.matcher(name).matches()) {
         matches.put(name, "0");
       }
@@ -75,28 +76,29 @@ final class ServerCommands {
     return Reply.map(fields);
   }
 
-  private static Reply executeConfigSet(Words words) {
-    if (words.getCount() % 2 != 0) {
+  private static Reply executeConfigSet(LocalArguments arguments) {
+    if (arguments.getCount() % 2 != 0) {
       return Errors.createWrongArity("config|set");
     }
-    for (int index = 2; index < words.getCount(); index += 2) {
-      if (!ENCODING_PARAMETER.matcher(words.getKeyword(index)).matches()) {
+    for (int index = 2; index < arguments.getCount(); index += 2) {
+      if (!ENCODING_PARAMETER.matcher(arguments.getKeyword(index)).matches()) {
         return Reply.error(
             "ERR CONFIG SET cannot change '"
-                + words.getKeyword(index)
+                + arguments.getKeyword(index)
                 + "'; settings are in cluster.toml");
       }
     }
     return Reply.OK;
   }
 
-  private static Reply executeInfo(FrontendContext context, Words words) {
-    List<String> requested = words.getKeywordsFrom(1);
-    boolean wantsAll = requested.isEmpty() || requested.stream().anyMatch(ALL_SECTIONS::contains);
+  private static Reply executeInfo(FrontendContext context, LocalArguments arguments) {
+    List<String> requested = arguments.getKeywordsFrom(1);
+    boolean includesAll =
+        requested.isEmpty() || requested.stream().anyMatch(ALL_SECTIONS::contains);
     List<String> sections = new ArrayList<>();
     createInfoSections(context)
         .forEach((title, lines) -> {
-          if (wantsAll || requested.contains(title.toLowerCase(Locale.ROOT))) {
+          if (includesAll || requested.contains(title.toLowerCase(Locale.ROOT))) {
             sections.add("# " + title + "\r\n" + String.join("\r\n", lines) + "\r\n");
           }
         });

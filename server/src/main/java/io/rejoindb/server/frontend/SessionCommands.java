@@ -28,15 +28,15 @@ final class SessionCommands {
   }
 
   /** {@code RJ.SESSION cluster-id [group [history-id epoch index]]}. */
-  private static Reply executeSession(ClientState client, Words words) {
-    int wordCount = words.getCount();
+  private static Reply executeSession(ClientState client, LocalArguments arguments) {
+    int wordCount = arguments.getCount();
     if (wordCount != 2 && wordCount != 3 && wordCount != 6) {
       return Errors.createWrongArity(SESSION);
     }
     try {
-      Reply mismatch = findMismatch(client.context, words);
+      Reply mismatch = findMismatch(client.context, arguments);
       client.unverifiedWatermark =
-          mismatch == null && wordCount == 6 ? parseWatermark(words) : null;
+          mismatch == null && wordCount == 6 ? parseWatermark(arguments) : null;
       client.sessionError = mismatch;
       return mismatch != null ? mismatch : Reply.OK;
     } catch (IllegalArgumentException e) {
@@ -44,22 +44,22 @@ final class SessionCommands {
     }
   }
 
-  private static @Nullable Reply findMismatch(FrontendContext context, Words words) {
-    if (!words.getKeyword(1).equals(context.clusterId().toString())) {
+  private static @Nullable Reply findMismatch(FrontendContext context, LocalArguments arguments) {
+    if (!arguments.getKeyword(1).equals(context.clusterId().toString())) {
       return Reply.error("WRONGCLUSTER this replica belongs to cluster " + context.clusterId());
     }
     GroupId group = context.topology().getOwnGroup();
-    if (words.getCount() > 2 && Integer.parseInt(words.getKeyword(2)) != group.value()) {
+    if (arguments.getCount() > 2 && Integer.parseInt(arguments.getKeyword(2)) != group.value()) {
       return Reply.error("WRONGGROUP this replica belongs to group " + group);
     }
     return null;
   }
 
-  private static ClientWatermark parseWatermark(Words words) {
+  private static ClientWatermark parseWatermark(LocalArguments arguments) {
     return new ClientWatermark(
-        new HistoryId(UUID.fromString(words.getKeyword(3))),
-        Integer.parseInt(words.getKeyword(4)),
-        new LogIndex(Long.parseLong(words.getKeyword(5))));
+        new HistoryId(UUID.fromString(arguments.getKeyword(3))),
+        Integer.parseInt(arguments.getKeyword(4)),
+        new LogIndex(Long.parseLong(arguments.getKeyword(5))));
   }
 
   private static Exchange executeWatermark(FrontendContext context) {

@@ -38,7 +38,7 @@ public final class Gossip implements OutsideWatermarks {
   private final EventLoop coreLoop;
   private final Supplier<@Nullable ReplicaStatus> statusSupplier;
   private final ViewFlood flood;
-  private final WatermarkKeeper keeper;
+  private final WatermarkStore watermarkStore;
   private final List<OutboundLink> outboundLinks;
 
   private long tickCount;
@@ -60,7 +60,7 @@ public final class Gossip implements OutsideWatermarks {
     this.coreLoop = coreLoop;
     this.statusSupplier = statusSupplier;
     this.flood = new ViewFlood(topology, coreLoop);
-    this.keeper = new WatermarkKeeper(coreLoop);
+    this.watermarkStore = new WatermarkStore(coreLoop);
     this.outboundLinks =
         Neighbors.chooseForMember(
                 topology.getLayout(), topology.getOwnGroup(), topology.getSelf().name())
@@ -86,7 +86,8 @@ public final class Gossip implements OutsideWatermarks {
   public void attachVolume(Disk disk, Executor blockingExecutor) {
     WatermarkFile file = new WatermarkFile(disk);
     CompletableFuture.supplyAsync(file::read, blockingExecutor)
-        .thenAcceptAsync(stored -> keeper.attachFile(file, stored, blockingExecutor), coreLoop);
+        .thenAcceptAsync(
+            stored -> watermarkStore.attachFile(file, stored, blockingExecutor), coreLoop);
   }
 
   /** Takes the core's hint, on the core thread. */
@@ -113,7 +114,7 @@ public final class Gossip implements OutsideWatermarks {
               flood.closeLinks();
             },
             coreLoop)
-        .thenComposeAsync(_ -> keeper.saveChanges(), coreLoop);
+        .thenComposeAsync(_ -> watermarkStore.saveChanges(), coreLoop);
   }
 
   private void openLink(Channel channel) {
@@ -131,9 +132,9 @@ public final class Gossip implements OutsideWatermarks {
         flood.addLink(channel);
         views.forEach(view -> flood.mergeView(view, channel));
       }
-      case Watermarks(var watermarks) -> keeper.raiseAll(watermarks);
+      case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
       case WatermarkRequest(var group) ->
-          GossipHandler.send(channel, new Watermarks(keeper.getForGroup(group)));
+          GossipHandler.send(channel, new Watermarks(watermarkStore.getForGroup(group)));
     }
   }
 
@@ -148,8 +149,8 @@ public final class Gossip implements OutsideWatermarks {
     scheduleTick();
     publishStatus();
     tickCount++;
-    if (tickCount % TICKS_PER_SAVE == 0 && !keeper.isSaving()) {
-      keeper.saveChanges();
+    if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
+      watermarkStore.saveChanges();
     }
     if (tickCount % TICKS_PER_HEARTBEAT == 0) {
       flood.sendHeartbeats();

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One round of status requests. A witness is asked once, however many groups it serves. */
-final class ClusterSurvey {
+final class StatusCollector {
   private record Target(MemberName name, @Nullable Address address) {}
 
   private final ClusterLayout layout;
@@ -29,7 +29,7 @@ final class ClusterSurvey {
   private final Map<MemberName, Address> addresses;
   private final Map<Target, Observation> observations = new HashMap<>();
 
-  ClusterSurvey(ClusterLayout layout, ProcessGateway gateway) {
+  StatusCollector(ClusterLayout layout, ProcessGateway gateway) {
     this.layout = layout;
     this.gateway = gateway;
     this.addresses = gateway.readAddresses();

@@ -4,14 +4,14 @@ package io.rejoindb.client;
  * The kind of traffic on a connection. Replies arrive in request order, so a read would otherwise
  * wait for an unrelated write's commit, and a small request for a large one's transfer.
  */
-enum Lane {
+enum TrafficClass {
   READ,
   WRITE,
   LARGE;
 
   private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
-  static Lane selectLane(Command<?> command) {
+  static TrafficClass selectTrafficClass(Command<?> command) {
     long requestBytes = 0;
     for (byte[] argument : command.arguments) {
       requestBytes += argument.length;

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the watermarks of other groups, and saves them lazily. Runs on the core thread. */
-final class WatermarkKeeper {
+final class WatermarkStore {
   private record Storage(WatermarkFile file, Executor blockingExecutor) {}
 
   private final Executor coreExecutor;
@@ -17,7 +17,7 @@ final class WatermarkKeeper {
   private CompletableFuture<?> lastSave = CompletableFuture.completedFuture(true);
   private boolean hasUnsavedChanges;
 
-  WatermarkKeeper(Executor coreExecutor) {
+  WatermarkStore(Executor coreExecutor) {
     this.coreExecutor = coreExecutor;
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one connection that bypass the write executor. Confined to its thread. */
-final class ReadLane {
+final class ConnectionReads {
   private final RecordService service;
   private final Executor connectionExecutor;
   private final RecordPipeline.Listener listener;
@@ -16,7 +16,7 @@ final class ReadLane {
   /** The last batch, until its barrier is requested. */
   private @Nullable ReadBatch openBatch;
 
-  ReadLane(
+  ConnectionReads(
       RecordService service,
       Executor connectionExecutor,
       RecordPipeline.Listener listener,

@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** The name and the arguments of a {@link LocalCommand}. */
-record Words(byte[][] values) {
+record LocalArguments(byte[][] values) {
   int getCount() {
     return values.length;
   }
@@ -38,7 +38,7 @@ record Words(byte[][] values) {
     }
   }
 
-  /** Returns roughly the memory that the words take. */
+  /** Returns roughly the memory that the arguments take. */
   long getSizeBytes() {
     long sizeBytes = 0;
     for (byte[] value : values) {

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /** The requests of one connection that go through the write executor. Confined to its thread. */
-final class WriteLane {
+final class ConnectionWrites {
   private final Executor connectionExecutor;
   private final Runnable onProgress;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
   private Batch openBatch = new Batch();
   private int pendingWriteCount;
 
-  WriteLane(Executor connectionExecutor, Runnable onProgress) {
+  ConnectionWrites(Executor connectionExecutor, Runnable onProgress) {
     this.connectionExecutor = connectionExecutor;
     this.onProgress = onProgress;
   }
