@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.LeaderMover;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.GroupId;
@@ -58,6 +60,25 @@ final class GroupAssertions {
     return cluster.getLayout().getMembers(GROUP).stream()
         .sorted(Comparator.comparing(member -> !member.equals(leader)))
         .toList();
+  }
+
+  /** Waits until the group serves under a leader other than {@code previousLeader}. */
+  static void waitForOtherLeader(LocalCluster cluster, MemberName previousLeader) {
+    cluster.waitUntil(
+        GROUP, status -> status.available() && !previousLeader.equals(status.leader()));
+  }
+
+  /**
+   * Waits until the explanation that {@code status} gives for {@code member} contains {@code text}.
+   */
+  static void waitForReason(LocalCluster cluster, MemberName member, String text) {
+    cluster.waitUntil(
+        GROUP, status -> status.findMember(member).orElseThrow().reason().contains(text));
+  }
+
+  static void moveLeaderTo(LocalCluster cluster, MemberName member) {
+    new LeaderMover(cluster.getAdmin())
+        .moveLeaderTo(member, new Poller(LocalCluster.TIMEOUT, _ -> {}));
   }
 
   private static void assertNotApplied(Reply reply) {

@@ -11,18 +11,13 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.client.Commands;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Treatment;
 import io.rejoindb.testbed.cluster.Volumes;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -83,7 +78,7 @@ class RejoinTest {
             volumes.copyVolume(cluster.getProcess(new MemberName("orders-0-1"))));
 
     for (Path volume : foreignVolumes) {
-      Map<Path, String> digests = computeDigests(volume);
+      Map<Path, String> digests = FileDigests.computeDigests(volume);
       cluster.kill(List.of(member));
       volumes.attachVolume(member, volume);
       ServerProcess process = cluster.start(member);
@@ -93,7 +88,7 @@ class RejoinTest {
 
       assertThat(process.stop()).isZero();
       assertThat(process.findTreatment()).contains(Treatment.REFUSED);
-      assertThat(computeDigests(volume)).isEqualTo(digests).hasSizeGreaterThan(3);
+      assertThat(FileDigests.computeDigests(volume)).isEqualTo(digests).hasSizeGreaterThan(3);
     }
     load.verify();
   }
@@ -118,16 +113,5 @@ class RejoinTest {
         .flatMap(process -> process.readLog().lines())
         .filter(line -> line.contains(" event=" + kind + " group=0 member=" + member + " "))
         .count();
-  }
-
-  private static Map<Path, String> computeDigests(Path directory) throws Exception {
-    Map<Path, String> digests = new TreeMap<>();
-    for (Path path : Directories.listTree(directory)) {
-      byte[] content = Files.isDirectory(path) ? new byte[0] : Files.readAllBytes(path);
-      String digest =
-          HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-      digests.put(path, digest + " " + Files.getLastModifiedTime(path));
-    }
-    return digests;
   }
 }

@@ -60,6 +60,10 @@ public final class Addresses {
     spare.put(name, previousAddress);
   }
 
+  public synchronized void assignAddress(MemberName name, Address address) {
+    assigned.put(name, address);
+  }
+
   /** Assigns each of two names the other's address. */
   public synchronized void exchangeAddresses(MemberName first, MemberName second) {
     Address firstAddress = getAddress(first);

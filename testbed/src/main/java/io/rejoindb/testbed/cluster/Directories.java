@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 public final class Directories {
   private Directories() {}
 
-  /** Copies {@code source} to {@code target}, which must not exist. */
+  /**
+   * Copies {@code source} to {@code target}, which must not exist. Their file systems may differ.
+   */
   public static void copyTree(Path source, Path target) throws IOException {
     for (Path path : listTree(source)) {
-      Files.copy(path, target.resolve(source.relativize(path)));
+      Files.copy(path, target.resolve(source.relativize(path).toString()));
     }
   }
 

@@ -1,0 +1,95 @@
+package io.rejoindb.acceptance.upgrade;
+
+import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.BackgroundLoad;
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import io.rejoindb.testbed.cluster.Treatment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Replaces an earlier build by this one and back, one process at a time, under checked load. {@code
+ * REJOINDB_EARLIER_LAUNCHER} names the earlier build's {@code rejoindb} script; CI sets it. Without
+ * it, a second installation of this build stands in, which tests the procedure only.
+ */
+class RollingUpgradeTest {
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  private LocalCluster cluster;
+  private BackgroundLoad load;
+  private Path launcherLink;
+
+  @Test
+  void upgradeAndDowngradeKeepEveryVolumeAndFailNoRequest() throws Exception {
+    Path earlierLauncher = findEarlierLauncher().toRealPath();
+    launcherLink =
+        Files.createSymbolicLink(clusters.createDirectory().resolve("rejoindb"), earlierLauncher);
+    cluster =
+        clusters.start(
+            clusters.create(
+                Clusters.createLayout(1, 1),
+                0,
+                Clusters.STABLE_LEADER,
+                new Launcher(launcherLink)));
+    RejoinClient client = clusters.connect(cluster);
+    load = clusters.startLoad(cluster);
+    SampleRecords beforeUpgrade = new SampleRecords(client, "before-upgrade");
+    SampleRecords afterUpgrade = new SampleRecords(client, "after-upgrade");
+
+    beforeUpgrade.writeAll();
+    replaceEveryProcess(Cli.getLauncher().script());
+    beforeUpgrade.assertIntact();
+    afterUpgrade.writeAll();
+    replaceEveryProcess(earlierLauncher);
+
+    beforeUpgrade.assertIntact();
+    afterUpgrade.assertIntact();
+    assertThat(load.verify().failedRequestCount()).isZero();
+  }
+
+  /** The first replaced member leads for a while, so that each build follows the other. */
+  private void replaceEveryProcess(Path launcher) throws Exception {
+    Files.delete(launcherLink);
+    Files.createSymbolicLink(launcherLink, launcher);
+    List<MemberName> names = cluster.getLayout().getAllProcesses();
+    for (MemberName name : names) {
+      assertThat(cluster.getProcess(name).stop()).isZero();
+      ServerProcess process = cluster.start(name);
+      process.waitForEvent("PROVEN", TIMEOUT);
+      cluster.waitUntilHealthy();
+      assertThat(process.findTreatment()).contains(Treatment.ADMITTED);
+      assertThat(process.getHandle().info().commandLine().orElseThrow())
+          .contains("@" + launcher.getParent() + "/");
+      if (name.equals(names.getFirst())) {
+        load.waitForWrites();
+        new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));
+        load.waitForWrites();
+      }
+    }
+  }
+
+  private Path findEarlierLauncher() throws IOException {
+    String configuredPath = System.getenv("REJOINDB_EARLIER_LAUNCHER");
+    if (configuredPath != null) {
+      return Path.of(configuredPath);
+    }
+    Path installation = clusters.createDirectory().resolve("installation");
+    Directories.copyTree(Cli.getLauncher().script().getParent(), installation);
+    return installation.resolve("rejoindb");
+  }
+}

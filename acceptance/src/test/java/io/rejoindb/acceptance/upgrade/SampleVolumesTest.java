@@ -1,0 +1,97 @@
+package io.rejoindb.acceptance.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.Treatment;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts a group on archived volumes that hold every type of record and log entry, once flushed and
+ * once only in the log. A checked-in archive is never regenerated: a new format adds another.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class SampleVolumesTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 1, 3, 1);
+  private static final List<String> TAGS = List.of("flushed", "logged");
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @ParameterizedTest
+  @ValueSource(strings = "cluster-format-1.zip")
+  void checkedInVolumesOpenWhole(String fileName) throws Exception {
+    assertOpensWhole(Cli.ROOT.resolve("acceptance/src/test/volumes").resolve(fileName));
+  }
+
+  /** The archive that this leaves in {@code target} is the one to check in for a new format. */
+  @Test
+  void volumesOfThisBuildOpenWhole() throws Exception {
+    LocalCluster cluster = clusters.start(clusters.create(LAYOUT, 0, Map.of()));
+    RejoinClient client = clusters.connect(cluster);
+    for (String tag : TAGS) {
+      cluster.stopAll(); // Flushes the earlier records.
+      cluster.startAll();
+      cluster.waitUntilHealthy();
+      new SampleRecords(client, tag).writeAll();
+      assertReplicasAgree(cluster); // Logs a digest marker.
+    }
+    cluster.killAll();
+
+    Path archiveFile = Cli.ROOT.resolve("acceptance/target/cluster-current-format.zip");
+    Files.deleteIfExists(archiveFile);
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile, Map.of("create", true))) {
+      Files.copy(cluster.getConfig().getFile(), archive.getPath("cluster.toml"));
+      for (MemberName name : LAYOUT.getAllProcesses()) {
+        Directories.copyTree(cluster.getVolumes().getVolume(name), archive.getPath(name.value()));
+      }
+    }
+    assertOpensWhole(archiveFile);
+  }
+
+  private void assertOpensWhole(Path archiveFile) throws Exception {
+    // The new cluster supplies free ports and secrets, and the archive everything else.
+    LocalCluster template = clusters.create(LAYOUT, 0, Map.of());
+    Path configFile = template.getConfig().getFile();
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
+      Files.write(configFile, Files.readAllBytes(archive.getPath("cluster.toml")));
+      for (MemberName name : LAYOUT.getAllProcesses()) {
+        Directories.copyTree(archive.getPath(name.value()), template.getVolumes().getVolume(name));
+      }
+    }
+    LocalCluster cluster =
+        clusters.closeLater(
+            LocalCluster.open(ClusterConfig.load(configFile), template.getOptions()));
+
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.getAllProcesses())
+        .allSatisfy(process -> assertThat(process.findTreatment()).contains(Treatment.ADMITTED));
+    RejoinClient client = clusters.connect(cluster);
+    TAGS.forEach(tag -> new SampleRecords(client, tag).assertIntact());
+    assertReplicasAgree(cluster);
+  }
+
+  private static void assertReplicasAgree(LocalCluster cluster) throws Exception {
+    Cli.assertSucceeds(
+        "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
+  }
+}
