@@ -12,6 +12,10 @@ final class EntryCache {
   private final NavigableMap<LogIndex, LogEntry> entries = new TreeMap<>();
   private long byteCount;
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void add(LogEntry entry) {
     entries.put(entry.index(), entry);
     byteCount += entry.estimateByteCount();

@@ -13,8 +13,9 @@ public final class LogApplier {
   private static final int MAX_BATCH_BYTE_COUNT = 2 << 20;
   private static final int MAX_PENDING_BATCH_COUNT = 8;
 
-  /** Bounds what a follower holds in memory, and must apply before it can serve as a leader. */
+  // These bound what a follower holds in memory, and must apply before it can serve as a leader.
   private static final int MAX_DEFERRED_ENTRY_COUNT = 16;
+  private static final int MAX_DEFERRED_BYTE_COUNT = 256 << 10;
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
@@ -61,7 +62,8 @@ public final class LogApplier {
 
   /** Like {@link #flush}, but only once enough entries are due to share the thread wake-ups. */
   public void flushFullBatch() {
-    if (getLastApplicableIndex().value() - submittedIndex.value() >= MAX_DEFERRED_ENTRY_COUNT) {
+    if (getLastApplicableIndex().value() - submittedIndex.value() >= MAX_DEFERRED_ENTRY_COUNT
+        || log.getCachedByteCount() >= MAX_DEFERRED_BYTE_COUNT) {
       flush();
     }
   }

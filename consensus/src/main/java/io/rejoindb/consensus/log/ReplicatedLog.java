@@ -161,6 +161,10 @@ public final class ReplicatedLog implements LogView {
     return from.max(to);
   }
 
+  long getCachedByteCount() {
+    return cache.getByteCount();
+  }
+
   /** Returns cached entries, or none if {@code firstIndex} has to be read from the volume. */
   public List<LogEntry> getCachedEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) {
