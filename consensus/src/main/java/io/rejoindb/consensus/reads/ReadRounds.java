@@ -31,19 +31,12 @@ public final class ReadRounds {
   private long startedRound;
   private long hedgedRound;
 
-  /** Until this time, reads skip the round. Unsafe: voters do not promise to honor the lease. */
-  private long leaseEndTime;
-
   public ReadRounds(ReplicaContext context, ProgressTable followers) {
     this.context = context;
     this.followers = followers;
   }
 
   public void add(LogIndex readIndex, ReadCallback callback) {
-    if (context.timers.now() < leaseEndTime) {
-      callback.onConfirmed(readIndex);
-      return;
-    }
     pendingReads.addLast(
         new PendingRead(startedRound + 1, context.timers.now(), readIndex, callback));
   }
@@ -56,7 +49,6 @@ public final class ReadRounds {
         Quorum.findAgreedValue(followers.getMembership(), this::getConfirmedRound);
     while (!pendingReads.isEmpty() && pendingReads.getFirst().round() <= confirmedRound) {
       PendingRead read = pendingReads.removeFirst();
-      leaseEndTime = read.requestTime() + context.timing.electionTimeout() * 2 / 3;
       read.callback().onConfirmed(read.readIndex());
     }
     if (!pendingReads.isEmpty() && pendingReads.getLast().round() > startedRound) {
