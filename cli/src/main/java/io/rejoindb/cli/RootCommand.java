@@ -1,5 +1,7 @@
 package io.rejoindb.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Ports;
@@ -10,6 +12,9 @@ import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -130,12 +135,23 @@ public final class RootCommand {
     String message =
         switch (exception) {
           case ConfigException _, AdminException _ -> exception.getMessage();
-          case IOException _ -> exception.toString();
-          case UncheckedIOException unchecked -> String.valueOf(unchecked.getCause());
+          case IOException failure -> describeIoFailure(failure);
+          case UncheckedIOException unchecked ->
+              describeIoFailure(requireNonNull(unchecked.getCause()));
           default -> throw exception;
         };
     command.getErr().println("rejoindb: " + message);
     return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  /** These exceptions have only a path as their message. */
+  private static String describeIoFailure(IOException failure) {
+    return switch (failure) {
+      case NoSuchFileException _ -> failure.getMessage() + ": no such file or directory";
+      case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
+      case FileAlreadyExistsException _ -> failure.getMessage() + ": a file already exists there";
+      default -> failure.toString();
+    };
   }
 
   static final class VersionProvider implements CommandLine.IVersionProvider {

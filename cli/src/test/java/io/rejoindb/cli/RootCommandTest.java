@@ -56,6 +56,16 @@ class RootCommandTest {
   }
 
   @Test
+  void namesAMissingPathWithoutAnExceptionClass() {
+    String backup = directory.resolve("missing").toString();
+    String target = directory.resolve("restored").toString();
+
+    assertThat(execute("restore", "--backup", backup, "--directory", target)).isEqualTo(1);
+    assertThat(errorOutput.toString())
+        .isEqualToIgnoringNewLines("rejoindb: " + backup + ": no such file or directory");
+  }
+
+  @Test
   void configCreateNeverOverwritesAndPlacementPrintsAnAddressFile() throws IOException {
     String[] create = {
       "config",
