@@ -105,7 +105,7 @@ class MaintenanceCommandsTest {
   }
 
   @Test
-  void drainMovesTheLeaderOffAMachine() throws Exception {
+  void drainMovesTheLeaderOffAMachineAndRunsTheHookForItsProcess() throws Exception {
     LocalCluster cluster = clusters.start(1, 0);
     cluster.waitUntilHealthy();
     MemberName leader = cluster.waitForLeader(GROUP);
@@ -119,6 +119,26 @@ class MaintenanceCommandsTest {
 
     assertThat(drained.output()).as(drained.errorOutput()).contains("No leader is on LocalHost");
     assertThat(cluster.waitForLeader(GROUP)).isNotEqualTo(leader);
+
+    Path requestFile = Files.createFile(clusters.createDirectory().resolve("requests"));
+    String hook = "--hook=echo \"$REJOINDB_MEMBER\" >> '" + requestFile + "'";
+    Path configFile = cluster.getConfig().getFile();
+    try (Cli drain =
+        Cli.start(
+            "drain",
+            "localhost",
+            "--config",
+            configFile,
+            "--addresses",
+            addressFile,
+            hook,
+            "--request-timeout=20s")) {
+      assertThat(waitForLine(requestFile, 0)).isEqualTo(leader);
+      cluster.getProcess(leader).stop();
+      cluster.start(leader);
+      assertThat(drain.waitForExit().output()).contains("rejoined: 1 member");
+    }
+    assertThat(Files.readAllLines(requestFile)).hasSize(1);
   }
 
   private static MemberName waitForLine(Path file, int index) {
