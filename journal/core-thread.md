@@ -5,8 +5,8 @@
 One Netty event loop owns the core and the peer connections, so a message reaches the core without a
 thread hand-off. The first event of a loop iteration queues the flush behind the iteration's other
 work: when idle, each message is flushed at once, and when busy, batches form by themselves. The
-deadline timer is re-armed only for an earlier deadline, because a follower's deadline moves with
-every message.
+deadline timer is re-armed whenever the deadline changes. At first that was done only for an earlier
+one; [average-group.md](average-group.md) has the reason, and later measurements.
 
 ## Where its time goes
 
