@@ -18,6 +18,11 @@ The promises and their checks are in [testing.md](../docs/testing.md#the-indepen
 Besides the clients that follow redirections, two stay on each member's address with a 30 s timeout. Without
 them, nobody would be waiting at a paused leader or a zombie when it resumes.
 
+The faults expose a broken product. A temporary build of the server answered reads without
+a confirmation, and recovered without one member and against the watermarks. Without a witness, the audit reported
+886 lost appends, and seven checks failed. With one, it reported 4 stale reads and 91 answers without a quorum,
+and no lost write.
+
 ## Findings
 
 Both bugs were found by reading and reproduced in unit tests before they were fixed. No recorded history
@@ -36,9 +41,10 @@ The documents promised more than the product does in five places, and were corre
 - `TOKENREUSED` is detected only within a group.
 - Versions can repeat after a `force-recover` whose epoch was used before.
 
-One suspicion is open and was not reproduced. `backup` takes the index that it must reach from the leader's
-status, which no quorum confirms. It would miss acknowledged writes if a deposed leader resumed from a pause
-during that request, the new leader did not answer, and the chosen source was behind too.
+One more hole was closed on argument, without a reproduction on real processes. `backup` took the index that
+it must reach from the leader's status, which no quorum confirms. It could miss acknowledged writes if a deposed
+leader resumed from a pause during that request, the new leader did not answer, and the source was behind too.
+A majority of the data voters must now answer in the leader's term (`GroupViewTest`).
 
 Read without a finding: elections, replication, ReadIndex, membership and recovery in the core; the identity
 files, log tail and image install; the row cache, gap index, overlay, `WATCH` and the logged clock; the

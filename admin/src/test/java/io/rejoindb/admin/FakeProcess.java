@@ -33,6 +33,7 @@ public final class FakeProcess {
   public History history;
   public HistoryId planId;
   public Membership membership;
+  public Term term = new Term(1);
   public long lastIndex;
   public RecoveryObstacle obstacle;
 
@@ -80,7 +81,7 @@ public final class FakeProcess {
         address,
         history,
         generations,
-        new Term(1),
+        term,
         getPosition(),
         proven ? new Tenure(getPosition(), generations) : null,
         planId,

@@ -3,10 +3,12 @@ package io.rejoindb.admin.status;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -62,6 +64,28 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
             Comparator.comparingInt(Responder::getEpoch)
                 .thenComparing(responder -> responder.report().term()))
         .filter(responder -> responder.core().serving());
+  }
+
+  /**
+   * Returns an index that covers every write acknowledged before this round of requests. A deposed
+   * leader may still report that it serves, so a majority of the data voters must be in its term.
+   */
+  public Optional<LogIndex> findConfirmedCommitIndex() {
+    return findLeader()
+        .filter(this::isConfirmedByMajority)
+        .map(leader -> leader.core().commitPosition().index());
+  }
+
+  private boolean isConfirmedByMajority(Responder leader) {
+    Membership membership = findMembership().orElseThrow();
+    long confirmationCount =
+        getResponders().stream()
+            .filter(responder ->
+                responder.report().kind() == MemberKind.DATA
+                    && membership.isVoter(responder.name(), responder.report().generation())
+                    && responder.report().term().equals(leader.report().term()))
+            .count();
+    return confirmationCount >= Quorum.getDataMajority(membership);
   }
 
   /** Returns the leader's membership, or else the one in the most up-to-date log. */

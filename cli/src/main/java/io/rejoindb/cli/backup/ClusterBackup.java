@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +112,7 @@ public final class ClusterBackup {
             previousName,
             previous == null ? null : previous.groups().get(group.value()));
     Poller poller = new Poller(options.groupTimeout(), options.progress());
-    LogIndex requiredIndex =
-        admin
-            .waitUntil(List.of(group), GroupStatus::available, poller)
-            .groups()
-            .getFirst()
-            .commitIndex();
+    LogIndex requiredIndex = waitForCommitIndex(group, poller);
     for (int attempt = 0; ; attempt++) {
       try {
         // A follower that is a heartbeat behind gets a few attempts before the next one is tried.
@@ -133,6 +129,16 @@ public final class ClusterBackup {
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
+    }
+  }
+
+  private LogIndex waitForCommitIndex(GroupId group, Poller poller) {
+    while (true) {
+      Optional<LogIndex> commitIndex = admin.observeGroup(group).findConfirmedCommitIndex();
+      if (commitIndex.isPresent()) {
+        return commitIndex.get();
+      }
+      poller.waitFor("group " + group + " to answer with a leader and a majority of its voters");
     }
   }
 
