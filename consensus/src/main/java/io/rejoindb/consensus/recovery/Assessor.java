@@ -35,6 +35,15 @@ final class Assessor {
     precedence.reset();
   }
 
+  /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
+  int getHighestOtherEpoch(HistoryId own) {
+    return watermarks.values().stream()
+        .filter(watermark -> !watermark.historyId().equals(own))
+        .mapToInt(Watermark::epoch)
+        .max()
+        .orElse(-1);
+  }
+
   void addWatermark(Watermark watermark) {
     watermarks.merge(
         watermark.historyId(),

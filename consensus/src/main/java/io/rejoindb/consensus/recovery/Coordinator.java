@@ -143,8 +143,12 @@ public final class Coordinator {
     }
     RecoveryObstacle found =
         forcedRecovery.isActive()
-            ? forcedRecovery.findObstacle(evidence)
+            ? forcedRecovery.findObstacle(
+                evidence, assessor.getHighestOtherEpoch(evidence.getHistory().id()))
             : assessor.findObstacle(evidence);
+    if (found == null && failureCount > 0 && isYielding()) {
+      staggerRetry();
+    }
     setObstacle(
         found != null
             ? found
@@ -253,11 +257,28 @@ public final class Coordinator {
 
   private void failRound() {
     cancelRound();
-    retryTime =
-        context.timers.now()
-            + context.drawBackoff(
-                context.timing.heartbeatInterval()
-                    << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
+    postponeRetry(context.drawBackoff(getMinimumBackoff()));
+    failureCount++;
+  }
+
+  private boolean isYielding() {
+    return obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.YIELDING;
+  }
+
+  /**
+   * Processes of one name may not see each other's reports, so each takes itself for the first. All
+   * stop yielding at the same moment, which may be long after their backoffs have ended.
+   */
+  private void staggerRetry() {
+    postponeRetry(context.ports.random().nextLong(getMinimumBackoff()));
+  }
+
+  private long getMinimumBackoff() {
+    return context.timing.heartbeatInterval() << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
+  }
+
+  private void postponeRetry(long delay) {
+    retryTime = Math.max(retryTime, context.timers.now() + delay);
     context.timers.scheduleReview(retryTime);
   }
 

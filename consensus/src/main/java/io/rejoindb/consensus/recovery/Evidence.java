@@ -89,6 +89,14 @@ final class Evidence {
   }
 
   boolean isMatching(Seat seat, Report report) {
+    if (report.history() == null) {
+      // Only init and force-recover name a voter before its volume has stored the history. A volume
+      // with a plan is activated instead.
+      return report.planId() == null
+          && seat.isVoter()
+          && !seat.isWitness()
+          && seat.isListedIn(report.generations());
+    }
     return report.hasHistory(history) && seat.isMatchedBy(report.generations());
   }
 

@@ -51,11 +51,18 @@ final class ForcedRecovery {
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }
-    History successor =
-        evidence.getHistory().createSuccessor(HistoryId.draw(context.ports.random()));
+    startTime = context.timers.now();
+    return RequestResult.accept(startHistory(evidence, evidence.getHistory().epoch() + 1));
+  }
+
+  /** Moves this volume to a successor history of {@code epoch}, and returns a description. */
+  private String startHistory(Evidence evidence, int epoch) {
+    History successor = evidence.getHistory();
+    while (successor.epoch() < epoch) {
+      successor = successor.createSuccessor(HistoryId.draw(context.ports.random()));
+    }
     context.resetRoles();
     context.state.update(context.state.getCurrent().withHistory(successor));
-    startTime = context.timers.now();
     String detail =
         "history "
             + successor.id()
@@ -64,11 +71,20 @@ final class ForcedRecovery {
             + " starts from position "
             + evidence.getOwn().report().lastPosition();
     context.emitEvent(ReplicaEvent.Kind.FORCED_RECOVERY, detail);
-    return RequestResult.accept(detail);
+    return detail;
   }
 
-  /** Waits for the others to set their data aside: for a majority, and briefly for the rest. */
-  @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
+  /**
+   * Waits for the others to set their data aside: for a majority, and briefly for the rest.
+   *
+   * @param watermarkEpoch the highest epoch in which other groups saw a commit. The new history
+   *     must exceed it, or that watermark would refuse every later recovery.
+   */
+  @Nullable RecoveryObstacle findObstacle(Evidence evidence, int watermarkEpoch) {
+    if (watermarkEpoch >= evidence.getHistory().epoch()) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.IN_PROGRESS, List.of(), startHistory(evidence, watermarkEpoch + 1));
+    }
     List<MemberName> pending =
         evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
     if (!pending.isEmpty() && !context.timers.isDue(startTime + context.timing.witnessDelay())) {

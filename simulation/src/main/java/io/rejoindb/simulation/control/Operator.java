@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.simulation.host.Cluster;
@@ -76,7 +77,7 @@ public final class Operator {
    */
   public boolean detachOtherHistories() {
     boolean detached = false;
-    History best = findMostUpToDateCore().map(core -> core.getStorage().getHistory()).orElse(null);
+    History best = findBestHistory();
     for (ReplicaProcess process : cluster.listProcesses()) {
       CoreHost core = process.getCore();
       History history = core == null ? null : core.getStorage().getHistory();
@@ -88,6 +89,22 @@ public final class Operator {
       }
     }
     return detached;
+  }
+
+  /**
+   * Returns whether a recovery refuses because of a watermark of a higher epoch than any running
+   * member has. A forced recovery that got no watermarks leaves that state.
+   */
+  public boolean isBehindAbandonedEpoch() {
+    History best = findBestHistory();
+    return best != null
+        && cluster.getWatermarks().listWatermarks().stream()
+            .anyMatch(watermark -> watermark.epoch() > best.epoch())
+        && cluster.listProcesses().stream()
+            .map(ReplicaProcess::getCore)
+            .map(core -> core == null ? null : core.getStatus().obstacle())
+            .anyMatch(obstacle ->
+                obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK);
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */
@@ -107,6 +124,10 @@ public final class Operator {
           "replace-member " + oldMember + " " + newMember,
           replica -> replica.replaceMember(oldMember.name(), newMember.name()));
     }
+  }
+
+  private @Nullable History findBestHistory() {
+    return findMostUpToDateCore().map(core -> core.getStorage().getHistory()).orElse(null);
   }
 
   private Optional<CoreHost> findMostUpToDateCore() {

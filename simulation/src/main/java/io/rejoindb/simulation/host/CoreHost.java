@@ -43,6 +43,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private final SeededRandom random;
   private final Endpoint endpoint;
   private final SimulatedStorage storage;
+  private final SimulatedVolume.Lineage openedLineage;
   private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
   private @Nullable Replica replica;
   private @Nullable ServingSession session;
@@ -60,6 +61,12 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     this.random = environment.random().fork();
     this.endpoint = cluster.getNetwork().openEndpoint(identity.self(), identity.address(), this);
     this.storage = new SimulatedStorage(cluster, this, access);
+    this.openedLineage = process.getVolume().getLineage();
+  }
+
+  /** Returns the data that this core started on. Its process may have set that aside since. */
+  public SimulatedVolume.Lineage getOpenedLineage() {
+    return openedLineage;
   }
 
   void start() {

@@ -23,7 +23,6 @@ final class CoreLauncher {
   private final Environment environment;
   private final ReplicaProcess process;
   private final SimulatedVolume volume;
-  private SimulatedVolume.Lineage openedLineage;
   private @Nullable CoreHost core;
   private @Nullable CoreHost donor;
   private boolean refused;
@@ -34,7 +33,6 @@ final class CoreLauncher {
     this.environment = cluster.getEnvironment();
     this.process = process;
     this.volume = process.getVolume();
-    this.openedLineage = volume.getLineage();
   }
 
   @Nullable CoreHost getCore() {
@@ -43,10 +41,6 @@ final class CoreLauncher {
 
   List<CoreHost> listCores() {
     return Stream.of(core, donor).filter(Objects::nonNull).toList();
-  }
-
-  SimulatedVolume.Lineage getOpenedLineage() {
-    return openedLineage;
   }
 
   boolean hasRefusedVolume() {
@@ -88,7 +82,6 @@ final class CoreLauncher {
       return;
     }
     volume.setOwner(process.getMember());
-    openedLineage = volume.getLineage();
     if (access.foundCorruption()) {
       environment.counters().increment(RarePath.CORRUPT_DATA_SET_ASIDE);
     }

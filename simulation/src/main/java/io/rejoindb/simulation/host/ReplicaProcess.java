@@ -75,11 +75,6 @@ public final class ReplicaProcess {
     return disk;
   }
 
-  /** Returns the lineage that the volume had when the process last opened it. */
-  public SimulatedVolume.Lineage getOpenedLineage() {
-    return launcher.getOpenedLineage();
-  }
-
   /** Returns the core that runs under the member's name, if there is one. */
   public @Nullable CoreHost getCore() {
     return launcher.getCore();

@@ -21,7 +21,7 @@ public final class WatermarkRegistry {
         (known, offered) -> offered.position().isAfter(known.position()) ? offered : known);
   }
 
-  List<Watermark> listWatermarks() {
+  public List<Watermark> listWatermarks() {
     return List.copyOf(watermarks.values());
   }
 }

@@ -67,7 +67,7 @@ final class SeatDamage {
       return false;
     }
     damaged = false;
-    intactLineage = holder.getProcess().getOpenedLineage();
+    intactLineage = holder.getOpenedLineage();
     return true;
   }
 }

@@ -82,7 +82,8 @@ public final class SeededRun {
       }
       if (group.operator().detachOtherHistories()) {
         verdict = Verdict.CONVERGED_AFTER_FORCE;
-      } else if (group.checkers().faultBound().isExceeded()) {
+      } else if (group.checkers().faultBound().isExceeded()
+          || group.operator().isBehindAbandonedEpoch()) {
         if (!group.operator().forceRecover()) {
           return Verdict.ALL_LOGS_LOST;
         }

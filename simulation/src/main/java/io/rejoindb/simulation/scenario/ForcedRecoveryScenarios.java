@@ -58,6 +58,43 @@ final class ForcedRecoveryScenarios {
   }
 
   /**
+   * Other groups saw epoch 2. A recovery is then forced from a volume of epoch 0, and its history
+   * must survive a power cut unattended.
+   */
+  static void forceRecoveryBehindLaterEpoch(Script script) {
+    var backup = script.copyVolumes("A");
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      script.cutPower("ABC");
+      script.restart("A");
+      forceRecoveryFromA(script);
+    }
+    script.recordWatermark();
+    script.cutPower("ABC");
+    script.startOn(backup);
+    forceRecoveryFromA(script);
+    script.cutPower("ABC");
+    script.restart("ABC");
+    script.requireWrite();
+  }
+
+  /** A forced recovery makes B a voter, and B crashes before it stores the history. C is wiped. */
+  static void recoverWithVoterWithoutHistory(Script script) {
+    script.cutPower("ABC");
+    script.restart("A");
+    script.startEmpty("BC");
+    script.settle();
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.cutPower("B");
+    script.requireWrite();
+    script.requireWrite();
+    script.cutPower("AC");
+    script.restart("AB");
+    script.startEmpty("C");
+    script.requireWrite();
+  }
+
+  /**
    * Forces two recoveries from one history. The second one's group runs on return.
    *
    * @return the exited processes of the first one's group

@@ -217,16 +217,26 @@ final class RecoveryScenarios {
     script.requireRefusal();
   }
 
+  /** After a power cut, twelve clones of A that do not see each other all coordinate. */
+  static void recoverWithManyClones(Script script) {
+    script.cutPower("ABC");
+    script.restart("BC");
+    script.settle();
+    script.dropMessages((sender, recipient, _) -> sender.name().equals(recipient.name()));
+    List<ReplicaProcess> clones = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      script.startOn(script.copyVolumes("A"));
+      clones.addAll(script.listProcesses("A"));
+    }
+    script.requireWrite();
+    clones.forEach(clone -> clone.crash(ExitCause.KILLED));
+  }
+
   /** Beyond the bound: all five volumes are restored, and only other groups know better. */
   static void restoreAllVolumes(Script script) {
     var backups = script.copyVolumes("ABCDE");
     script.requireWrite();
-    var leader = script.getGroup().cluster().listServingCores().getFirst().getStatus();
-    script
-        .getGroup()
-        .cluster()
-        .getWatermarks()
-        .recordPosition(Objects.requireNonNull(leader.report().history()), leader.commitPosition());
+    script.recordWatermark();
     script.cutPower("ABCDE");
     script.startOn(backups);
     script.requireRefusal();

@@ -201,6 +201,15 @@ public final class Script {
     loop.runFor(SETTLING_TIME);
   }
 
+  /** Tells the other groups the leader's commit position. */
+  void recordWatermark() {
+    var leader = group.cluster().listServingCores().getFirst().getStatus();
+    group
+        .cluster()
+        .getWatermarks()
+        .recordPosition(Objects.requireNonNull(leader.report().history()), leader.commitPosition());
+  }
+
   /** Requires that no core serves at any time within the timeout. */
   void requireRefusal() {
     check(

@@ -50,17 +50,21 @@ class MutationTest {
     assertRandomFaultsBreak(mutation.patches, invariant);
   }
 
-  /** Each refinement of the witness's part in a recovery is needed for its scenario to end. */
+  /** Each refinement of recovery is needed for its scenario to end. */
   @ParameterizedTest
   @CsvSource({
-    "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat)",
-    "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size()",
-    "LOSE_WITNESS_IN_POWER_CUT, consensus.recovery.RecoveryMembership, || (seat.isWitness() && evidence.listMissingMembers().isEmpty())",
+    "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat), ''",
+    "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size(), ''",
+    "LOSE_WITNESS_IN_POWER_CUT, consensus.recovery.RecoveryMembership, || (seat.isWitness() && evidence.listMissingMembers().isEmpty()), ''",
+    "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, staggerRetry();, ''",
+    "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
+    "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
   })
-  void groupStaysDownWithoutRefinement(String scenario, String className, String removedText)
-      throws Exception {
+  void groupStaysDownWithoutRefinement(
+      String scenario, String className, String original, String replacement) throws Exception {
     var runner =
-        MutantLoader.loadRunner(List.of(new Patch(className, removedText, "")), classDirectory);
+        MutantLoader.loadRunner(
+            List.of(new Patch(className, original, replacement)), classDirectory);
 
     assertThat(runner.apply(scenario, 0L)).isEqualTo("Script");
   }
