@@ -179,6 +179,12 @@ public final class ReplicaProcess {
     return launcher.listCores();
   }
 
+  /** Sets the data aside and starts a new core, as after a read of corrupt data. */
+  public void handleCorruption() {
+    environment.counters().increment(RarePath.CORRUPTION_FOUND_WHILE_RUNNING);
+    launcher.handleCorruption();
+  }
+
   /** Runs {@code action}, handles its failure as the server does, and returns whether it ended. */
   boolean runOnDisk(DiskAction action) {
     try {
@@ -189,9 +195,8 @@ public final class ReplicaProcess {
     } catch (ImageUnavailableException unavailable) {
       environment.trace().recordDecision(this, unavailable::toString);
     } catch (CorruptDataException corrupt) {
-      environment.counters().increment(RarePath.CORRUPTION_FOUND_WHILE_RUNNING);
       environment.trace().recordDecision(this, corrupt::toString);
-      launcher.handleCorruption();
+      handleCorruption();
     } catch (SimulatedSyncFailure failure) {
       exit(ExitCause.VOLUME_FAILED);
     } catch (IOException unexpected) {

@@ -104,7 +104,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   }
 
   public void recordDeclaration(Member member) {
-    markDamaged(member);
+    markNewDamage(member);
   }
 
   @Override
@@ -115,8 +115,14 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
 
   @Override
   public void onVolumeLocked(ReplicaProcess process) {
-    if (getSeat(process.getMember()).recordOpening(process.getVolume())) {
+    SeatDamage seat = getSeat(process.getMember());
+    if (!seat.recordOpening(process.getVolume())) {
+      return;
+    }
+    if (seat.isLastOpened(process.getVolume())) {
       markDamaged(process.getMember());
+    } else {
+      markNewDamage(process.getMember());
     }
   }
 
@@ -125,8 +131,9 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   public void onCoreStarted(CoreHost core) {
     ReplicaProcess process = core.getProcess();
     if (core.getIdentity().volumeUse() == VolumeUse.REFUSED) {
-      markDamaged(process.getMember());
+      markNewDamage(process.getMember());
     }
+    getSeat(process.getMember()).recordCoreStart(core);
     getSeat(process.getMember()).addUnaccounted(process);
   }
 
@@ -203,12 +210,16 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     }
   }
 
+  private void markNewDamage(Member member) {
+    markDamaged(member);
+    seatsDamagedSinceForce.add(member.seatIndex());
+  }
+
   private void markDamaged(Member member) {
     if (!isDamaged(member)) {
       trace.recordDecision("bound", () -> member + " is damaged");
     }
     getSeat(member).markDamaged(lastProposed);
-    seatsDamagedSinceForce.add(member.seatIndex());
   }
 
   private int countDamaged(int seatCount) {

@@ -23,6 +23,9 @@ final class SeatDamage {
   /** The last positions proposed when {@code unaccountedProcesses} became empty. */
   private Map<HistoryId, LogPosition> repairThresholds = Map.of();
 
+  /** What the member's latest core started on. */
+  private @Nullable Lineage lastLineage;
+
   private boolean damaged;
 
   boolean isDamaged() {
@@ -41,6 +44,15 @@ final class SeatDamage {
       intactLineage = volume.getLineage();
     }
     return !volume.getLineage().equals(intactLineage);
+  }
+
+  void recordCoreStart(CoreHost core) {
+    lastLineage = core.getOpenedLineage();
+  }
+
+  /** Returns whether {@code volume} is as the member's latest core left it. */
+  boolean isLastOpened(SimulatedVolume volume) {
+    return volume.getLineage().equals(lastLineage);
   }
 
   void markDamaged(Map<HistoryId, LogPosition> lastProposed) {

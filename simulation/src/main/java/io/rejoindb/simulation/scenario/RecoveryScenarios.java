@@ -219,8 +219,8 @@ final class RecoveryScenarios {
 
   /** After a power cut, twelve clones of A that do not see each other all coordinate. */
   static void recoverWithManyClones(Script script) {
-    script.cutPower("ABC");
-    script.restart("BC");
+    script.cutPower("ABCDEFG");
+    script.restart("BCDEFG");
     script.settle();
     script.dropMessages((sender, recipient, _) -> sender.name().equals(recipient.name()));
     List<ReplicaProcess> clones = new ArrayList<>();

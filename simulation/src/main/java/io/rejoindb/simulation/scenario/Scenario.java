@@ -28,7 +28,7 @@ public enum Scenario {
   ANSWER_WITH_SUPERSEDED_PROCESS(5, 0, RecoveryScenarios::answerWithSupersededProcess),
   CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
-  RECOVER_WITH_MANY_CLONES(3, 0, RecoveryScenarios::recoverWithManyClones),
+  RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
   REPLACE_CLONE_BY_ORIGINAL(3, 0, RecoveryScenarios::replaceCloneByOriginal),
   ROLL_BACK_TO_DECLARATION(3, 0, RecoveryScenarios::rollBackToDeclaration),
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, ForcedRecoveryScenarios::forceRecoveryWithPendingWrite),

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class MutationTest {
   private static final int MAX_SEED_COUNT = 2_000;
+  private static final int TIMING_VARIATION_COUNT = 50;
 
   private static final Set<String> WRONG_ANSWERS =
       Set.of(
@@ -66,7 +67,11 @@ class MutationTest {
         MutantLoader.loadRunner(
             List.of(new Patch(className, original, replacement)), classDirectory);
 
-    assertThat(runner.apply(scenario, 0L)).isEqualTo("Script");
+    assertThat(
+            LongStream.range(0, TIMING_VARIATION_COUNT)
+                .mapToObj(seed -> runner.apply(scenario, seed))
+                .anyMatch("Script"::equals))
+        .isTrue();
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.rejoindb.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
@@ -91,6 +93,35 @@ class FaultBoundTest {
     script.restart("DE");
 
     assertThatThrownBy(script::requireWrite).isInstanceOf(BeyondFaultBound.class);
+  }
+
+  @Test
+  void volumeIsNotIntactAfterItsVoterSetTheDataAside() {
+    script.partition("E");
+    script.listProcesses("E").getFirst().handleCorruption();
+    script.settle();
+    script.cutPower("E");
+    script.requireWrite();
+    script.restart("E");
+
+    assertThat(listDamagedNames()).containsExactly("E");
+  }
+
+  @Test
+  void powerCutBeforeForcedHistoryCommitsIsNotNewDamage() {
+    script.cutPower("ABCDE");
+    script.restart("AB");
+    script.startEmpty("CDE");
+    script.settle();
+    group.operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.dropEntriesTo("BCDE");
+    script.settle();
+    script.cutPower("ABCDE");
+    script.heal();
+    script.restart("ABCDE");
+
+    assertThatCode(script::requireWrite).doesNotThrowAnyException();
   }
 
   /** A and B are the only damaged members, so the write on A, B and E must survive. */
