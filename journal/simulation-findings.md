@@ -93,6 +93,55 @@ before its first message.
 
 `REUSE_REFUSED_SIBLING_VOLUME` shows that the volume still counts as matching in its own history.
 
+## Ten million seeds
+
+At commit 1aa388c, 24 of 10,000,000 seeds failed, for seven causes. Four were in the product.
+
+| Seeds | Cause | Where |
+| --- | --- | --- |
+| 7183518 | An image was damaged between staging and installation | Storage |
+| 910816, 6149248 | Coordinators of one name retried in lockstep | Core |
+| 2968072, 8518743 | A forced history had a lower epoch than a watermark | Core |
+| 2779984, 7951940 | A voter without a history did not match | Core |
+| 529187 and 14 others | Data that a voter had set aside counted as its intact volume | Simulator |
+| 3358014 | A forced membership was judged as an ordinary recovery's | Simulator |
+| 4134155 | Damage after a force was not counted | Simulator |
+
+**The damaged image.** A bit flip in the staged log's last batch passed as a torn tail, and the core
+acknowledged entries that the volume lacked. `Volume.installImage` now compares the installed log with the
+staged one.
+
+**Lockstep.** Several clones of one member ran, and saw only some of each other, so up to six took
+themselves for the first coordinator. They split the promises. The random backoff did not help: it ended while
+the participants still reported a Prepare, and then all stopped yielding within a millisecond. The round
+timeout doubled up to 19 s. A coordinator that has failed now also waits a random time after it stops yielding.
+`RECOVER_WITH_MANY_CLONES` stayed down in 12 of 60 timing variations without that, and in none with it. In a
+group of three the script never failed, because one clone soon won both promises.
+
+**The low epoch.** A force from a volume of epoch 0 made epoch 1, while other groups remembered epoch 2. The
+group served, and refused at its next power cut. The coordinator now raises the epoch above the watermarks
+that it fetches before Prepare. An epoch is the number of ancestors, so it adds unused ancestor ids, which
+keeps the disk format. If no watermark arrives in time, the refusal remains and the operator forces again; the
+simulated one now does. Kept as `FORCE_RECOVERY_BEHIND_LATER_EPOCH`.
+
+**The voter without a history.** `init` had named B's generation, and B went on from a volume that lists it
+but had stored neither the plan nor the history. With one other member damaged, too few volumes matched. A
+forced membership can leave the same state. Such a volume has acknowledged nothing, and is no worse than a
+matching one that is rolled back, so it now matches. Learners are left out, or empty volumes that a recovery has
+just admitted would count toward the majority. So are holders of a plan: with them, the first active member
+began to probe for a recovery during `init`. The other option, to call B damaged for longer, would have
+changed the bound. Kept as `RECOVER_WITH_VOTER_WITHOUT_HISTORY`.
+
+**The set-aside data.** A voter found corruption, set its data aside and crashed. An entry committed with its
+old generation still a voter, and the accounting took the process's new, empty data for the intact volume. It
+then allowed one more member to be damaged, and the group rightly refused. The intact volume is now the one
+that the voter's own core opened. A probe in the old build found this mismatch in all 15 seeds.
+
+**The checkers and forced histories.** In 3358014 the first history had committed nothing, so the forced
+membership was held to rule 2. In 4134155 a forced history was exempt from the bound until its first commit,
+although all three members were cloned or given other volumes after the force. Damage after a force now counts. A restart
+on the same volume does not, so those runs stay checked.
+
 ## The core's refinements
 
 | Refinement | Evidence |
