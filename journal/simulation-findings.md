@@ -111,7 +111,7 @@ At commit 1aa388c, 24 of 10,000,000 seeds failed, for seven causes. Four were in
 acknowledged entries that the volume lacked. `Volume.installImage` now compares the installed log with the
 staged one.
 
-**Lockstep.** Several clones of one member ran, and saw only some of each other, so up to six took
+**Lockstep.** Several clones of one member ran, and saw only some of each other, so five or more took
 themselves for the first coordinator. They split the promises. The random backoff did not help: it ended while
 the participants still reported a Prepare, and then all stopped yielding within a millisecond. The round
 timeout doubled up to 19 s. A coordinator that has failed now also waits a random time after it stops yielding.
