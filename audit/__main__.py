@@ -5,6 +5,7 @@ import gc
 import pathlib
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -30,6 +31,14 @@ def parse_arguments():
     return parser.parse_args()
 
 
+def check_ports_are_free(base_port):
+    for port in range(base_port, base_port + 2 * PORTS_PER_RUN):
+        try:
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError as error:
+            sys.exit(f"cannot listen on port {port} ({error.strerror}); choose another --base-port")
+
+
 def record_and_check(launcher, directory, base_port, witness_count, seed):
     gc.disable()  # The history only grows, and collections would pause every client.
     history = History()
@@ -46,6 +55,7 @@ def record_and_check(launcher, directory, base_port, witness_count, seed):
 def run_both_configurations(arguments):
     """Returns the result with and without a witness, by name. Evidence of a failure is kept."""
     subprocess.run([REPOSITORY_ROOT / "rejoindb", "--version"], check=True)
+    check_ports_are_free(arguments.base_port)
     # This launcher never rebuilds, so a source change during the run has no effect.
     launcher = (REPOSITORY_ROOT / ".build" / "current").resolve() / "rejoindb"
     root = pathlib.Path(tempfile.mkdtemp(prefix="rejoindb-audit-", dir=arguments.directory))
