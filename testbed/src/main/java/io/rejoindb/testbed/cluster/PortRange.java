@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * clusters of one user from taking the ports of each other's stopped processes.
  */
 public final class PortRange implements AutoCloseable {
-  private static final int FIRST_PORT = 19_000;
-  private static final int PORT_LIMIT = 32_768;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int DEFAULT_EPHEMERAL_START = 32_768;
+  private static final int CANDIDATE_PORT_COUNT = 13_768;
+  private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
   private static final int MAX_ATTEMPT_COUNT = 200;
 
   /** Never closed: closing any descriptor of a file releases all of the JVM's locks on it. */
@@ -33,9 +37,11 @@ public final class PortRange implements AutoCloseable {
   }
 
   public static synchronized PortRange reserve(int portCount) throws IOException {
-    int lastBasePort = PORT_LIMIT - portCount;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && lastBasePort >= FIRST_PORT; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(FIRST_PORT, lastBasePort + 1);
+    int portLimit = readPortLimit();
+    int firstPort = Math.max(FIRST_UNPRIVILEGED_PORT, portLimit - CANDIDATE_PORT_COUNT);
+    int lastBasePort = portLimit - portCount;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && lastBasePort >= firstPort; attempt++) {
+      int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastBasePort + 1);
       FileLock lock = tryLock(basePort, portCount);
       if (lock != null) {
         if (areFree(basePort, portCount)) {
@@ -46,7 +52,7 @@ public final class PortRange implements AutoCloseable {
     }
     throw new IOException(
         "found no %d consecutive free ports from %d to %d"
-            .formatted(portCount, FIRST_PORT, PORT_LIMIT - 1));
+            .formatted(portCount, firstPort, portLimit - 1));
   }
 
   public int getBasePort() {
@@ -56,6 +62,13 @@ public final class PortRange implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.release();
+  }
+
+  /** Returns the first ephemeral port, unless the range leaves too little room below it. */
+  private static int readPortLimit() throws IOException {
+    int start =
+        Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s", 2)[0]);
+    return start > CANDIDATE_PORT_COUNT ? start : DEFAULT_EPHEMERAL_START;
   }
 
   private static @Nullable FileLock tryLock(int basePort, int portCount) throws IOException {
