@@ -5,25 +5,25 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.ReplicaContext;
 
 /** Answers vote requests. Data members and witnesses vote alike. */
 public final class Ballot {
   private final ReplicaContext context;
   private final LogView log;
-  private final Standing standing;
+  private final AdmissionState admissionState;
 
-  public Ballot(ReplicaContext context, LogView log, Standing standing) {
+  public Ballot(ReplicaContext context, LogView log, AdmissionState admissionState) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
   }
 
   /** Answers {@code request}, and returns whether it was granted. */
   public boolean onVoteRequest(
       Peer candidate, GenerationId generation, Message.VoteRequest request) {
-    if (!standing.isProven()) {
+    if (!admissionState.isProven()) {
       return false;
     }
     boolean upToDate = !log.getLastPosition().isAfter(request.lastPosition());

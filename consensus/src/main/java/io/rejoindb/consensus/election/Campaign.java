@@ -10,7 +10,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -25,7 +25,7 @@ public final class Campaign {
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private final BooleanSupplier isWarm;
   private final Runnable onElected;
 
@@ -42,12 +42,12 @@ public final class Campaign {
   public Campaign(
       ReplicaContext context,
       ReplicatedLog log,
-      Standing standing,
+      AdmissionState admissionState,
       BooleanSupplier isWarm,
       Runnable onElected) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
     this.isWarm = isWarm;
     this.onElected = onElected;
     context.addRoleReset(this::cancel);
@@ -152,7 +152,7 @@ public final class Campaign {
   }
 
   private boolean canCampaign() {
-    return standing.isProven() && !context.isLeaving() && !context.isStorageStalled();
+    return admissionState.isProven() && !context.isLeaving() && !context.isStorageStalled();
   }
 
   /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */

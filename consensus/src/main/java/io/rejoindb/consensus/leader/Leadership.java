@@ -17,7 +17,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ProposalTracker;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.FollowerStatus;
@@ -32,16 +32,16 @@ public final class Leadership {
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private final ProposalTracker proposals;
   private @Nullable Leader leader;
   private @Nullable ServingSession session;
   private long sessionCount;
 
-  public Leadership(ReplicaContext context, ReplicatedLog log, Standing standing) {
+  public Leadership(ReplicaContext context, ReplicatedLog log, AdmissionState admissionState) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
     this.proposals = new ProposalTracker(context, log);
     context.addRoleReset(() ->
         stepDown(
@@ -168,7 +168,7 @@ public final class Leadership {
     } else if (session == null
         && leader.hasCommitted()
         && log.getCommitIndex().equals(log.getLastIndex())
-        && standing.isProven()) {
+        && admissionState.isProven()) {
       session =
           new ServingSession(
               ++sessionCount,

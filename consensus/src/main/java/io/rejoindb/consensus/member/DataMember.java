@@ -11,8 +11,8 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.recovery.Coordinator;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
-import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.replication.Follower;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.ReplicaContext;
@@ -30,23 +30,28 @@ public final class DataMember implements MemberBehavior {
   public final PlanActivation activation;
 
   private final ReplicaContext context;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private final Follower follower;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
 
-  DataMember(ReplicaContext context, ReplicatedLog log, Standing standing, Announcer announcer) {
+  DataMember(
+      ReplicaContext context,
+      ReplicatedLog log,
+      AdmissionState admissionState,
+      Announcer announcer) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
     applier = new LogApplier(context, log, log.getCommitIndex());
-    leadership = new Leadership(context, log, standing);
+    leadership = new Leadership(context, log, admissionState);
     follower = new Follower(context, log);
     imageFetcher = new ImageFetcher(context, log, applier);
-    campaign = new Campaign(context, log, standing, this::isWarm, leadership::startAfterElection);
+    campaign =
+        new Campaign(context, log, admissionState, this::isWarm, leadership::startAfterElection);
     coordinator =
         new Coordinator(
-            context, log, standing, announcer, imageFetcher, leadership::startAfterRecovery);
+            context, log, admissionState, announcer, imageFetcher, leadership::startAfterRecovery);
     activation = new PlanActivation(context, log);
   }
 
@@ -111,7 +116,7 @@ public final class DataMember implements MemberBehavior {
     if (coordinator.isPreparing()) {
       flags.add(Report.Flag.PREPARING);
     }
-    if (standing.isMatching() && !context.isLeaving() && !context.isStorageStalled()) {
+    if (admissionState.isMatching() && !context.isLeaving() && !context.isStorageStalled()) {
       flags.add(Report.Flag.CAN_COORDINATE);
     }
     if (isWarm()) {

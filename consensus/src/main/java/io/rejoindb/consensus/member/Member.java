@@ -9,10 +9,10 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.recovery.LossDeclarations;
 import io.rejoindb.consensus.recovery.Participant;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.CheckIn;
 import io.rejoindb.consensus.rejoin.Fencing;
-import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.state.ReplicaContext;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public final class Member {
   /** Null for a witness, and for a process that may not use its volume. */
   public final @Nullable DataMember data;
 
-  final Standing standing;
+  final AdmissionState admissionState;
   final MemberBehavior behavior;
   final Participant participant;
   final Fencing fencing;
@@ -44,11 +44,11 @@ public final class Member {
         context.identity.kind() == MemberKind.WITNESS
             ? new WitnessLog(context.state)
             : new ReplicatedLog(context, summary);
-    standing = new Standing(context, log);
-    announcer = new Announcer(context, log, standing, this::addFlags);
+    admissionState = new AdmissionState(context, log);
+    announcer = new Announcer(context, log, admissionState, this::addFlags);
     data =
         context.ownsVolume() && log instanceof ReplicatedLog entries
-            ? new DataMember(context, entries, standing, announcer)
+            ? new DataMember(context, entries, admissionState, announcer)
             : null;
     if (data != null) {
       behavior = data;
@@ -60,7 +60,7 @@ public final class Member {
     }
     participant = new Participant(context, log, announcer::createReport);
     declarations = new LossDeclarations(context, log);
-    fencing = new Fencing(context, log, standing);
+    fencing = new Fencing(context, log, admissionState);
     checkIn = new CheckIn(context, log, announcer);
     notifier = new HostNotifier(context, log, this::isServing);
   }
@@ -105,7 +105,7 @@ public final class Member {
     context.setStorageStalled(
         context.timers.isDue(context.writes.getOldestSubmitTime() + context.timing.storageTimeout())
             || (data != null && data.isApplyStalled()));
-    standing.review();
+    admissionState.review();
     if (!context.isStopped()) {
       declarations.review();
       behavior.review();

@@ -22,7 +22,7 @@ public final class MessageRouter {
   public MessageRouter(ReplicaContext context, Member member) {
     this.context = context;
     this.member = member;
-    this.ballot = new Ballot(context, member.log, member.standing);
+    this.ballot = new Ballot(context, member.log, member.admissionState);
   }
 
   public void onPeerConnected(Peer peer) {

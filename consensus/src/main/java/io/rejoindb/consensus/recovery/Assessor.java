@@ -5,7 +5,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.rejoin.Standing;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaContext;
@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides from the current reports whether this process may start a Prepare. */
 final class Assessor {
   private final ReplicaContext context;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
 
-  Assessor(ReplicaContext context, Standing standing, ImageFetcher imageFetcher) {
+  Assessor(ReplicaContext context, AdmissionState admissionState, ImageFetcher imageFetcher) {
     this.context = context;
-    this.standing = standing;
+    this.admissionState = admissionState;
     this.imageFetcher = imageFetcher;
     this.precedence = new Precedence(context);
   }
@@ -59,7 +59,9 @@ final class Assessor {
     RecoveryObstacle obstacle = precedence.findCompetitor(evidence);
     if (obstacle == null) {
       obstacle =
-          standing.isMatching() ? findCoordinatorObstacle(evidence) : explainNonMatching(evidence);
+          admissionState.isMatching()
+              ? findCoordinatorObstacle(evidence)
+              : explainNonMatching(evidence);
     }
     if (obstacle != null) {
       precedence.markBlocked();

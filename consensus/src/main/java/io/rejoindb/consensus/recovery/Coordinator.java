@@ -11,8 +11,8 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
-import io.rejoindb.consensus.rejoin.Standing;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaContext;
@@ -60,14 +60,14 @@ public final class Coordinator {
   public Coordinator(
       ReplicaContext context,
       ReplicatedLog log,
-      Standing standing,
+      AdmissionState admissionState,
       Announcer announcer,
       ImageFetcher imageFetcher,
       Consumer<Membership> onPrepared) {
     this.context = context;
     this.log = log;
     this.announcer = announcer;
-    this.assessor = new Assessor(context, standing, imageFetcher);
+    this.assessor = new Assessor(context, admissionState, imageFetcher);
     this.forcedRecovery = new ForcedRecovery(context);
     this.onPrepared = onPrepared;
     context.addRoleReset(this::cancelRound);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Announcer {
   private final ReplicaContext context;
   private final LogView log;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private final Consumer<Set<Report.Flag>> addRoleFlags;
   private @Nullable Report lastReport;
   private long lastBroadcastTime = Timers.LONG_AGO;
@@ -33,18 +33,18 @@ public final class Announcer {
   public Announcer(
       ReplicaContext context,
       LogView log,
-      Standing standing,
+      AdmissionState admissionState,
       Consumer<Set<Report.Flag>> addRoleFlags) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
     this.addRoleFlags = addRoleFlags;
   }
 
   /** Creates a report. Its generations, history and plan are durable. */
   public Report createReport() {
     Set<Report.Flag> flags = EnumSet.noneOf(Report.Flag.class);
-    if (standing.isProven()) {
+    if (admissionState.isProven()) {
       flags.add(Report.Flag.PROVEN);
     }
     if (context.isLeaving()) {
@@ -66,7 +66,7 @@ public final class Announcer {
         durable.generations(),
         context.getTerm(),
         log.getLastPosition(),
-        standing.findTenure(),
+        admissionState.findTenure(),
         plan == null ? null : plan.historyId(),
         leader == null ? null : leader.name(),
         context.declarations.getAll(),

@@ -15,13 +15,13 @@ import io.rejoindb.consensus.state.ReplicaContext;
 public final class Fencing {
   private final ReplicaContext context;
   private final LogView log;
-  private final Standing standing;
+  private final AdmissionState admissionState;
   private LogIndex shownIndex = LogIndex.ZERO;
 
-  public Fencing(ReplicaContext context, LogView log, Standing standing) {
+  public Fencing(ReplicaContext context, LogView log, AdmissionState admissionState) {
     this.context = context;
     this.log = log;
-    this.standing = standing;
+    this.admissionState = admissionState;
   }
 
   public void onReport(Peer peer, Report report) {
@@ -43,7 +43,7 @@ public final class Fencing {
     } else if (peerHistory.isUnrelatedTo(history)) {
       if (report.has(Report.Flag.LEADING)
           && report.has(Report.Flag.PROVEN)
-          && standing.findTenure() == null) {
+          && admissionState.findTenure() == null) {
         context.stop(
             StopReason.VOLUME_REFUSED,
             "the volume holds history "
@@ -64,8 +64,8 @@ public final class Fencing {
         supersession.committed()
             || (!context.leaderContact.hasLeader()
                 && !log.getLastPosition().isAfter(supersession.lastPosition()));
-    if (binding && standing.isSupersededBy(supersession.membership())) {
-      standing.stopAsSuperseded(supersession.membership());
+    if (binding && admissionState.isSupersededBy(supersession.membership())) {
+      admissionState.stopAsSuperseded(supersession.membership());
     }
   }
 

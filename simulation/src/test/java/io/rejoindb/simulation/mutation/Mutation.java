@@ -60,7 +60,7 @@ enum Mutation {
           "&& false && latest.supersedes(")),
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("consensus.rejoin.Standing", ".filter(context::hasOpened)", "")),
+      new Patch("consensus.rejoin.AdmissionState", ".filter(context::hasOpened)", "")),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(

@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Whether this process is admitted, proven or superseded, by the memberships in its own log. */
-public final class Standing {
+public final class AdmissionState {
   private final ReplicaContext context;
   private final LogView log;
   private @Nullable LogPosition admittedAt;
@@ -23,7 +23,7 @@ public final class Standing {
   private LogIndex reviewedIndex = LogIndex.ZERO;
   private boolean wasProven;
 
-  public Standing(ReplicaContext context, LogView log) {
+  public AdmissionState(ReplicaContext context, LogView log) {
     this.context = context;
     this.log = log;
   }
