@@ -17,6 +17,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -74,6 +75,45 @@ class StoreTest extends ServingFixture {
     leader.startServing();
     assertThat(client.call(command)).isEqualTo("NOT_LEADER");
     assertThat(leader.failures.poll(30, TimeUnit.SECONDS)).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void verificationFindsDamageToEveryByteOfABlobFile() throws IOException {
+    client.call("SET a " + "x".repeat(17_000));
+    client.call("GET a");
+    leader.store.close();
+    StateStore.Factory factory = leader.service.getStoreFactory();
+    Path file = findFile(".blob");
+    String path = TestReplica.STORE_DIRECTORY + "/" + file.getFileName();
+    byte[] contents = Files.readAllBytes(file);
+    factory.verifyFile(leader.disk, path);
+
+    for (int offset = 0; offset < contents.length; offset++) {
+      // The value's bytes all have the same role, so a sample of them is enough.
+      if (contents[offset] != 'x' || offset % 1000 == 0) {
+        flipByte(".blob", offset);
+        assertThatThrownBy(() -> factory.verifyFile(leader.disk, path), "offset %d", offset)
+            .isInstanceOf(CorruptDataException.class);
+        flipByte(".blob", offset);
+      }
+    }
+    for (int length : new int[] {0, 30, 8192, contents.length - 32, contents.length - 1}) {
+      Files.write(file, Arrays.copyOf(contents, length));
+      assertThatThrownBy(() -> factory.verifyFile(leader.disk, path), "length %d", length)
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob"})
+  void verificationFindsAMissingFile(String suffix) throws IOException {
+    client.call("SET a " + "x".repeat(17_000));
+    client.call("GET a");
+    leader.store.close();
+    Files.delete(findFile(suffix));
+    StateStore.Factory factory = leader.service.getStoreFactory();
+    assertThatThrownBy(() -> factory.verify(leader.disk, TestReplica.STORE_DIRECTORY))
+        .isInstanceOf(CorruptDataException.class);
   }
 
   @ParameterizedTest

@@ -22,13 +22,19 @@ import java.io.IOException;
 public final class DonorVolume implements ImageProvider {
   private final Identity identity;
   private final DataDirectory directory;
+  private final StateStore.Factory stores;
   private final LogReader log;
   private final LogSummary summary;
 
   private DonorVolume(
-      Identity identity, DataDirectory directory, LogReader log, LogSummary summary) {
+      Identity identity,
+      DataDirectory directory,
+      StateStore.Factory stores,
+      LogReader log,
+      LogSummary summary) {
     this.identity = identity;
     this.directory = directory;
+    this.stores = stores;
     this.log = log;
     this.summary = summary;
   }
@@ -54,7 +60,7 @@ public final class DonorVolume implements ImageProvider {
     DataDirectory directory = new DataDirectory(disk, identity.getDataDirectory());
     LogReader log = LogReader.openReadOnly(disk, directory.getLogPath(), options.log());
     AppliedState applied = stores.verify(disk, directory.findStorePath());
-    return new DonorVolume(identity, directory, log, DataDirectory.summarize(log, applied));
+    return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
   }
 
   public VolumeOwner getOwner() {
@@ -78,6 +84,7 @@ public final class DonorVolume implements ImageProvider {
     LogRange range = log.getRange().removeThrough(summary.appliedIndex());
     return new LocalImage(
         directory.disk(),
+        stores,
         directory.getStorePath(),
         history.id(),
         log,

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.image.CheckpointCopier;
+import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
@@ -24,7 +25,7 @@ public final class ImageImport implements Closeable {
   private final ImageSource source;
   private final ImageManifest manifest;
   private final DataDirectory staging;
-  private final StateStore.Factory stores;
+  private final StagedStoreVerifier verifier;
   private final Consumer<LogSummary> onStaged;
   private final CheckpointCopier checkpoint;
   private final Log log;
@@ -32,7 +33,7 @@ public final class ImageImport implements Closeable {
   ImageImport(
       ImageSource source,
       DataDirectory staging,
-      StateStore.Factory stores,
+      StagedStoreVerifier verifier,
       StorageOptions options,
       long saltSeed,
       Consumer<LogSummary> onStaged)
@@ -40,7 +41,7 @@ public final class ImageImport implements Closeable {
     this.source = source;
     this.manifest = source.getManifest();
     this.staging = staging;
-    this.stores = stores;
+    this.verifier = verifier;
     this.onStaged = onStaged;
     Disk disk = staging.disk();
     disk.createDirectory(staging.path());
@@ -62,7 +63,7 @@ public final class ImageImport implements Closeable {
     if (manifest.log().lastIndex().isAfter(log.getRange().lastIndex())) {
       copyEntries(log.getRange().lastIndex().next());
     } else if (!checkpoint.isComplete()) {
-      checkpoint.copyNextChunk();
+      copyChunk();
     } else {
       return false;
     }
@@ -82,9 +83,10 @@ public final class ImageImport implements Closeable {
     Disk disk = staging.disk();
     LogSummary summary;
     try {
-      summary = DataDirectory.summarize(log, stores.verify(disk, staging.getStorePath()));
+      summary = DataDirectory.summarize(log, verifier.verifyStore());
     } catch (CorruptDataException corrupt) {
       disk.deleteRecursively(staging.path());
+      source.verifyFiles();
       throw new ImageUnavailableException("the staged image is corrupt: " + corrupt.getMessage());
     }
     disk.syncDirectory(staging.getStorePath());
@@ -97,7 +99,21 @@ public final class ImageImport implements Closeable {
   /** Closes the staged files, which a later import resumes from. It does not close the source. */
   @Override
   public void close() throws IOException {
+    verifier.close();
     log.close();
+  }
+
+  private void copyChunk() throws IOException {
+    ImageFile file = checkpoint.getCurrentFile();
+    checkpoint.copyNextChunk();
+    if (checkpoint.isComplete() || !checkpoint.getCurrentFile().equals(file)) {
+      verifier.submitFile(file.name());
+      // A corrupt source ends the transfer here. If the source is intact, the file may be one that
+      // its store does not use, so the final verification decides.
+      if (verifier.pollFailure()) {
+        source.verifyFiles();
+      }
+    }
   }
 
   /** Equal positions imply equal entries, so a truncation at the source cannot mix two logs. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 /** A volume whose data can be copied to a peer. */
 public interface ImageProvider {
   /**
-   * Verifies a current checkpoint and returns it as an image, which the caller closes.
+   * Returns a current checkpoint as an image, which the caller closes. Its files may be unverified.
    *
    * @param includeLog whether the image has the log after the checkpoint
    * @throws CorruptDataException if this volume is corrupt

@@ -6,6 +6,7 @@ import io.rejoindb.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The state machine that committed entries are applied to. It has no write-ahead log of its own:
@@ -30,6 +31,18 @@ public interface StateStore extends Closeable {
      * and returns the state at which {@link #open} would open it.
      */
     AppliedState verify(Disk disk, String directory) throws IOException;
+
+    /**
+     * Does what {@link #verify} does, but may omit {@link #verifyFile} for the file names that
+     * {@code isExcluded} accepts.
+     */
+    default AppliedState verifyExcept(Disk disk, String directory, Predicate<String> isExcluded)
+        throws IOException {
+      return verify(disk, directory);
+    }
+
+    /** Checks the checksums that can be checked without the store's other files, if any. */
+    default void verifyFile(Disk disk, String path) throws IOException {}
   }
 
   AppliedState getAppliedState();

@@ -22,6 +22,7 @@ import io.rejoindb.storage.log.LogRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -187,13 +188,20 @@ public final class Volume implements ImageProvider, Closeable {
         retention.pin(directory, data.store().getAppliedState().position().index().next());
         data.store().checkpoint(directory);
       }
-      LogPosition applied = stores.verify(disk, directory).position();
+      // The receiver verifies the files, and asks for ImageSource.verifyFiles if one fails.
+      LogPosition applied = stores.verifyExcept(disk, directory, _ -> true).position();
       LogRange range = includeLog ? log.getRange() : LogRange.createEmpty(applied);
       if (!range.contains(applied) || !history.equals(getState().history())) {
         throw new ImageUnavailableException("the log or its history changed during the export");
       }
       return new LocalImage(
-          disk, directory, history.id(), log, range.removeThrough(applied.index()), cleanup);
+          disk,
+          stores,
+          directory,
+          history.id(),
+          log,
+          range.removeThrough(applied.index()),
+          cleanup);
     } catch (IOException failure) {
       try (cleanup) {
         throw failure;
@@ -203,12 +211,19 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** Starts to stage {@code source}, replacing a staged image and reusing its matching chunks. */
   public ImageImport beginImport(ImageSource source) throws IOException {
+    return beginImport(source, Runnable::run);
+  }
+
+  /**
+   * Starts to stage {@code source}, and verifies each file that is complete on {@code executor}.
+   */
+  public ImageImport beginImport(ImageSource source, Executor executor) throws IOException {
     stagedSummary = null;
     DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
     return new ImageImport(
         source,
         staging,
-        stores,
+        new StagedStoreVerifier(stores, disk, staging.getStorePath(), executor),
         options,
         nextSaltSeed.incrementAndGet(),
         summary -> stagedSummary = summary);

@@ -133,10 +133,25 @@ class ImageTest {
   }
 
   @Test
-  void aCheckpointThatIsDamagedAfterItsVerificationIsNotStaged() throws IOException {
+  void aCorruptCheckpointIsNotStagedAndFailsAtItsSource() throws IOException {
     ImageSource image = source.volume.exportImage(false);
     flipBit(source.directory.resolve("export-1/entries"), 5000);
-    assertThatThrownBy(() -> stageImage(image))
+    assertThatThrownBy(() -> stageImage(image)).isInstanceOf(CorruptDataException.class);
+    assertThat(target.directory.resolve("data-2")).doesNotExist();
+  }
+
+  @Test
+  void aCopyThatIsDamagedOnTheReceiversDiskIsNotStaged() throws IOException {
+    Path copy = target.directory.resolve("data-2/store/entries");
+    assertThatThrownBy(
+            () -> {
+              try (ImageSource image = source.volume.exportImage(false);
+                  ImageImport staging = target.volume.beginImport(image)) {
+                staging.copyNext();
+                flipBit(copy, 100);
+                staging.finish();
+              }
+            })
         .isInstanceOf(ImageUnavailableException.class)
         .hasMessageContaining("corrupt");
     assertThat(target.directory.resolve("data-2")).doesNotExist();
@@ -187,6 +202,11 @@ class ImageTest {
         Chunk chunk = image.readChunk(request);
         interceptor.accept(chunk);
         return chunk;
+      }
+
+      @Override
+      public void verifyFiles() throws IOException {
+        image.verifyFiles();
       }
 
       @Override

@@ -163,6 +163,7 @@ public final class ClusterRestore {
     try (ImageSource image =
             new LocalImage(
                 repository.getDisk(),
+                RocksStoreFactory.createOffline(),
                 directory,
                 group.historyId(),
                 null,

@@ -50,7 +50,7 @@ record GroupCopy(
         copier.copyNextChunk();
       }
     }
-    LogPosition position = RocksStoreFactory.createOffline().verify(disk, directory).position();
+    LogPosition position = verifyCopy(image, directory);
     if (!position.equals(image.getManifest().log().base())) {
       throw new CorruptDataException(
           "the copy is at " + position + ", not at " + image.getManifest().log().base());
@@ -71,6 +71,15 @@ record GroupCopy(
         position,
         copier.getTransferredBytes(),
         files);
+  }
+
+  private LogPosition verifyCopy(ImageSource image, String directory) throws IOException {
+    try {
+      return RocksStoreFactory.createOffline().verify(repository.getDisk(), directory).position();
+    } catch (CorruptDataException corrupt) {
+      image.verifyFiles();
+      throw corrupt;
+    }
   }
 
   /** Resuming an interrupted copy writes in place, which must not reach an earlier backup. */

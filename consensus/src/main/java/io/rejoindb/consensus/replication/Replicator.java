@@ -6,11 +6,14 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.state.ReplicaContext;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,10 @@ public final class Replicator {
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final Term term;
+
+  /** The source that was first offered to each member that still needs a snapshot. */
+  private final Map<MemberName, MemberName> snapshotSources = new HashMap<>();
+
   private long nextHeartbeatTime;
   private @Nullable LogIndex retainedIndex;
 
@@ -38,6 +45,7 @@ public final class Replicator {
     Message.Mismatch mismatch = response.mismatch();
     if (mismatch == null) {
       progress.startStreaming();
+      snapshotSources.remove(progress.getPeer().name());
     } else if (progress.isProbing()
         ? mismatch.rejectedIndex().next().equals(progress.getNextIndex())
         : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())) {
@@ -51,13 +59,18 @@ public final class Replicator {
       progress.startProbing(possibleMatch.index(), false);
     } else {
       progress.startProbing(log.getBase().index(), true);
-      context.send(
-          progress.getPeer(), new Message.SnapshotOffer(chooseSnapshotSource(), log.getBase()));
+      MemberName receiver = progress.getPeer().name();
+      Peer source = chooseSnapshotSource(snapshotSources.get(receiver));
+      snapshotSources.putIfAbsent(receiver, source.name());
+      context.send(progress.getPeer(), new Message.SnapshotOffer(source, log.getBase()));
     }
   }
 
-  /** Prefers a follower, so that the transfer does not load the leader's disk and network. */
-  private Peer chooseSnapshotSource() {
+  /**
+   * Prefers a follower, so that the transfer does not load the leader's disk and network, and among
+   * them {@code previousSource}, from which an interrupted transfer resumes.
+   */
+  private Peer chooseSnapshotSource(@Nullable MemberName previousSource) {
     List<Progress> sources =
         followers.listResponsiveVoters().stream()
             .filter(voter ->
@@ -65,6 +78,11 @@ public final class Replicator {
                     && voter.isCaughtUp()
                     && voter.getCommitIndex().isAtLeast(log.getBase().index()))
             .toList();
+    for (Progress source : sources) {
+      if (source.getPeer().name().equals(previousSource)) {
+        return source.getPeer();
+      }
+    }
     return sources.isEmpty()
         ? context.getSelf()
         : sources.get(context.ports.random().nextInt(sources.size())).getPeer();

@@ -88,6 +88,8 @@ final class RocksOptions implements AutoCloseable {
         .setMinBlobSize(16 << 10)
         .setBlobFileSize(64 << 20)
         .setEnableBlobGarbageCollection(true)
+        // BlobCollectionTuner raises it once there is garbage.
+        .setBlobGarbageCollectionAgeCutoff(0)
         .setBlobGarbageCollectionForceThreshold(0.5);
   }
 

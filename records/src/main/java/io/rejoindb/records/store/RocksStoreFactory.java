@@ -1,7 +1,5 @@
 package io.rejoindb.records.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -11,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** Opens and checks RocksDB stores on a {@link LocalDisk}. */
 public final class RocksStoreFactory implements StateStore.Factory {
@@ -96,6 +96,12 @@ public final class RocksStoreFactory implements StateStore.Factory {
 
   @Override
   public AppliedState verify(Disk disk, String directory) throws IOException {
+    return verifyExcept(disk, directory, _ -> false);
+  }
+
+  @Override
+  public AppliedState verifyExcept(Disk disk, String directory, Predicate<String> isExcluded)
+      throws IOException {
     RocksDB.loadLibrary();
     if (!hasDatabase(disk, directory)) {
       return AppliedState.EMPTY;
@@ -104,24 +110,38 @@ public final class RocksStoreFactory implements StateStore.Factory {
     try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
         RocksDB database = RocksDB.openReadOnly(options.getOptions(), path);
         ReadOptions readOptions = new ReadOptions()) {
-      database.verifyChecksum();
-      if (disk.list(directory).stream().anyMatch(name -> name.endsWith(".blob"))) {
-        readAllValues(database);
+      for (String liveFile : database.getLiveFiles(false).files) {
+        String name = liveFile.substring(liveFile.lastIndexOf('/') + 1);
+        if (!isExcluded.test(name)) {
+          verifyFile(disk, Disk.join(directory, name));
+        }
       }
       return AppliedStateRow.read(database, readOptions);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
-    } catch (StoreException failure) {
-      throw requireNonNull(failure.getCause());
     }
   }
 
-  /** Checks the checksums of large values, which {@code verifyChecksum} does not cover. */
-  private static void readAllValues(RocksDB database) {
-    try (RowCursor rows = RocksCursor.openFullScan(database, null)) {
-      while (rows.advance()) {
-        // Positioning on a row reads its value and checks it.
-      }
+  /** Leaves the page cache alone. Opening the store checks the files of other types. */
+  @Override
+  public void verifyFile(Disk disk, String path) throws IOException {
+    if (path.endsWith(".blob")) {
+      BlobFileVerifier.verifyFile(disk, path);
+    } else if (path.endsWith(".sst")) {
+      verifyTable((LocalDisk) disk, path);
+    }
+  }
+
+  private static void verifyTable(LocalDisk disk, String path) throws IOException {
+    RocksDB.loadLibrary();
+    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+        SstFileReader reader =
+            new SstFileReader(
+                options.getOptions().setUseDirectReads(disk.allowsDirectReads(path)))) {
+      reader.open(disk.resolve(path).toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
     }
   }
 

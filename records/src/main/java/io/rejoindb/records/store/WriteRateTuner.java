@@ -21,12 +21,14 @@ final class WriteRateTuner {
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RocksDB database;
+  private final BlobCollectionTuner blobCollection;
   private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
   private long windowStartNanos = System.nanoTime();
   private long windowBytes;
 
   WriteRateTuner(RocksDB database) {
     this.database = database;
+    blobCollection = new BlobCollectionTuner(database);
   }
 
   void recordWrite(long length) {
@@ -46,6 +48,7 @@ final class WriteRateTuner {
         || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
       resizeMemtable(targetBytes);
     }
+    blobCollection.updateAgeCutoff();
     windowStartNanos = nowNanos;
     windowBytes = 0;
   }

@@ -123,7 +123,7 @@ final class DataMember implements Member {
         new ThreadedReplicaStorage(
             volume,
             newCore,
-            source -> node.connectToHost(Purpose.IMAGE, source),
+            (source, allowRestarted) -> node.connectToHost(Purpose.IMAGE, source, allowRestarted),
             new StorageEvents(
                 node, base -> newCore.submitEvent(replica -> replica.onLogCompacted(base))));
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);

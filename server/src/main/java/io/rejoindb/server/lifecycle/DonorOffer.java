@@ -132,6 +132,11 @@ final class DonorOffer implements ImageProvider {
     }
 
     @Override
+    public void verifyFiles() throws IOException {
+      image.verifyFiles();
+    }
+
+    @Override
     public List<LogEntry> readEntries(LogIndex firstIndex) throws IOException {
       return image.readEntries(firstIndex);
     }

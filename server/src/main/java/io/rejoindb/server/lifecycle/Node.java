@@ -165,8 +165,9 @@ final class Node implements NodeHandle {
   }
 
   /** Opens a connection to the process that hosts {@code peer}. Any thread may call it. */
-  CompletableFuture<Channel> connectToHost(Purpose purpose, Peer peer) {
-    return CompletableFuture.supplyAsync(() -> network.connectToHost(purpose, peer), eventLoop)
+  CompletableFuture<Channel> connectToHost(Purpose purpose, Peer peer, boolean allowRestarted) {
+    return CompletableFuture.supplyAsync(
+            () -> network.connectToHost(purpose, peer, allowRestarted), eventLoop)
         .thenCompose(connection -> connection);
   }
 

@@ -105,10 +105,15 @@ public final class ConsensusNetwork {
     }
   }
 
-  /** Opens another connection to the very process that hosts the connected core {@code peer}. */
-  public CompletableFuture<Channel> connectToHost(Purpose purpose, Peer peer) {
+  /**
+   * Opens another connection to the process that hosts the connected core {@code peer}.
+   *
+   * @param allowRestarted whether another core with the same member name may replace {@code peer}
+   */
+  public CompletableFuture<Channel> connectToHost(
+      Purpose purpose, Peer peer, boolean allowRestarted) {
     for (CoreEndpoint endpoint : endpoints.values()) {
-      Link link = endpoint.findLink(peer);
+      Link link = allowRestarted ? endpoint.findMemberLink(peer.name()) : endpoint.findLink(peer);
       if (link != null) {
         ProcessInfo host = link.getRemote();
         return transport

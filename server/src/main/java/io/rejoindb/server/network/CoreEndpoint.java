@@ -1,6 +1,7 @@
 package io.rejoindb.server.network;
 
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.Network;
@@ -63,6 +64,15 @@ public final class CoreEndpoint implements Network {
   @Nullable Link findLink(Peer peer) {
     Route route = routes.get(peer);
     return route == null ? null : route.link();
+  }
+
+  /** Returns the link to any connected core named {@code name}, or null. */
+  @Nullable Link findMemberLink(MemberName name) {
+    return routes.keySet().stream()
+        .filter(peer -> peer.name().equals(name))
+        .findFirst()
+        .map(this::findLink)
+        .orElse(null);
   }
 
   /**

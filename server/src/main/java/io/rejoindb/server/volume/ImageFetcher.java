@@ -1,6 +1,7 @@
 package io.rejoindb.server.volume;
 
 import io.netty.channel.Channel;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.ImageImport;
@@ -9,13 +10,14 @@ import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +26,14 @@ import org.slf4j.LoggerFactory;
 final class ImageFetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImageFetcher.class);
   private static final int CONNECT_ATTEMPT_COUNT = 5;
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MAX_RESUME_WAIT = Duration.ofSeconds(30);
   private static final Executor CONNECT_RETRY_DELAY =
-      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
 
   private final Volume volume;
   private final StorageSupervisor supervisor;
-  private final Function<Peer, CompletableFuture<Channel>> connector;
+  private final ImageConnector connector;
   private final ExecutorService executor = BackgroundThreads.createExecutor("image-fetcher", 1);
   private volatile @Nullable Fetch current;
   private volatile @Nullable TransferProgress progress;
@@ -39,10 +43,7 @@ final class ImageFetcher implements AutoCloseable {
    */
   private boolean mayHaveAbandonedImage = true;
 
-  ImageFetcher(
-      Volume volume,
-      StorageSupervisor supervisor,
-      Function<Peer, CompletableFuture<Channel>> connector) {
+  ImageFetcher(Volume volume, StorageSupervisor supervisor, ImageConnector connector) {
     this.volume = volume;
     this.supervisor = supervisor;
     this.connector = connector;
@@ -93,7 +94,7 @@ final class ImageFetcher implements AutoCloseable {
 
   /** A process that has just started may get an offer before it is connected to the source. */
   private CompletableFuture<Channel> connect(Peer source, int attemptCount) {
-    CompletableFuture<Channel> channel = connector.apply(source);
+    CompletableFuture<Channel> channel = connector.connect(source, false);
     return attemptCount == 1
         ? channel
         : channel.exceptionallyComposeAsync(
@@ -102,7 +103,7 @@ final class ImageFetcher implements AutoCloseable {
 
   private void completeFetch(
       Fetch fetch, Optional<StagedImage> image, Consumer<Optional<StagedImage>> onStaged) {
-    if (!fetch.cancelled) {
+    if (!fetch.isCancelled()) {
       mayHaveAbandonedImage = image.isEmpty();
       onStaged.accept(image);
     }
@@ -118,34 +119,92 @@ final class ImageFetcher implements AutoCloseable {
   private final class Fetch {
     private final Peer source;
     private final boolean includeLog;
-    private final CompletableFuture<Channel> channel;
-    private final CompletableFuture<FrameConnection> connection;
-    private volatile boolean cancelled;
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
+    private CompletableFuture<FrameConnection> connection;
+    private @Nullable RemoteImage lastImage;
+    private long maxCompletedBytes;
+    private long resumeDeadlineNanos = startNanos;
 
     Fetch(Peer source, boolean includeLog, CompletableFuture<Channel> channel) {
       this.source = source;
       this.includeLog = includeLog;
-      this.channel = channel;
-      this.connection = channel.thenApply(FrameConnection::attach);
+      this.connection = attachConnection(channel);
     }
 
     void cancel() {
-      cancelled = true;
-      connection.completeExceptionally(new ImageUnavailableException("the fetch was cancelled"));
-      connection.thenAccept(FrameConnection::close);
-      channel.thenAccept(Channel::close);
+      cancellation.complete(null);
+    }
+
+    boolean isCancelled() {
+      return cancellation.isDone();
     }
 
     /** A failure of the peer, the connection or for lack of space ends only this fetch. */
     Optional<StagedImage> run() throws IOException {
       progress = new TransferProgress(source.name(), 0, 0);
-      long startNanos = System.nanoTime();
-      try (ImageSource image = RemoteImage.open(connection, includeLog);
-          ImageImport staging = volume.beginImport(image)) {
+      try {
+        return Optional.of(stageWithRetries());
+      } catch (ImageUnavailableException | DiskFullException failure) {
+        if (failure instanceof DiskFullException) {
+          volume.discardImage();
+        }
+        if (!isCancelled()) {
+          LOGGER.warn("Cannot fetch an image from {}: {}", source, failure.getMessage());
+        }
+        return Optional.empty();
+      } finally {
+        progress = null;
+      }
+    }
+
+    /** Another member has other files, so only the same member can resume the transfer. */
+    private StagedImage stageWithRetries() throws IOException {
+      while (true) {
+        try {
+          return stageImage();
+        } catch (ImageUnavailableException failure) {
+          if (!isResumable()) {
+            throw failure;
+          }
+          LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+          connection = attachConnection(connector.connect(source, true));
+        }
+      }
+    }
+
+    /** A log is chosen by the report of one process, which a restart invalidates. */
+    private boolean isResumable() {
+      return !includeLog
+          && !isCancelled()
+          && lastImage != null
+          && !lastImage.isVerificationRequested()
+          && System.nanoTime() - resumeDeadlineNanos < 0;
+    }
+
+    /**
+     * Refuses a source that has restarted with older data, which would replace the staged files.
+     */
+    private RemoteImage openImage() throws ImageUnavailableException {
+      RemoteImage image = RemoteImage.open(connection, includeLog);
+      LogPosition base = image.getManifest().log().base();
+      if (lastImage != null && lastImage.getManifest().log().base().isAfter(base)) {
+        image.close();
+        throw new ImageUnavailableException("the restarted source has only applied " + base);
+      }
+      lastImage = image;
+      return image;
+    }
+
+    private StagedImage stageImage() throws IOException {
+      long attemptNanos = System.nanoTime();
+      try (ExecutorService verifier = BackgroundThreads.createExecutor("image-verifier", 1);
+          ImageSource image = openImage();
+          ImageImport staging = volume.beginImport(image, verifier)) {
         long preparedNanos = System.nanoTime();
         long totalBytes = image.getManifest().sumFileBytes();
         while (staging.copyNext()) {
-          progress = new TransferProgress(source.name(), staging.getCompletedBytes(), totalBytes);
+          recordProgress(staging.getCompletedBytes(), totalBytes);
         }
         long copiedNanos = System.nanoTime();
         StagedImage staged = staging.finish();
@@ -153,21 +212,32 @@ final class ImageFetcher implements AutoCloseable {
             "Staged {} bytes from {}: prepared in {} ms, copied in {} ms, verified in {} ms",
             totalBytes,
             source,
-            (preparedNanos - startNanos) / 1_000_000,
+            (preparedNanos - attemptNanos) / 1_000_000,
             (copiedNanos - preparedNanos) / 1_000_000,
             (System.nanoTime() - copiedNanos) / 1_000_000);
-        return Optional.of(staged);
-      } catch (ImageUnavailableException | DiskFullException failure) {
-        if (failure instanceof DiskFullException) {
-          volume.discardImage();
-        }
-        if (!cancelled) {
-          LOGGER.warn("Cannot fetch an image from {}: {}", source, failure.getMessage());
-        }
-        return Optional.empty();
-      } finally {
-        progress = null;
+        return staged;
       }
+    }
+
+    /** Waiting for the source is worthwhile for about as long as a new transfer would take. */
+    private void recordProgress(long completedBytes, long totalBytes) {
+      progress = new TransferProgress(source.name(), completedBytes, totalBytes);
+      if (completedBytes > maxCompletedBytes) {
+        maxCompletedBytes = completedBytes;
+        long nowNanos = System.nanoTime();
+        resumeDeadlineNanos = nowNanos + Math.min(nowNanos - startNanos, MAX_RESUME_WAIT.toNanos());
+      }
+    }
+
+    private CompletableFuture<FrameConnection> attachConnection(
+        CompletableFuture<Channel> channel) {
+      CompletableFuture<FrameConnection> attached = channel.thenApply(FrameConnection::attach);
+      cancellation.thenRun(() -> {
+        attached.completeExceptionally(new ImageUnavailableException("the fetch was cancelled"));
+        attached.thenAccept(FrameConnection::close);
+        channel.thenAccept(Channel::close);
+      });
+      return attached;
     }
   }
 }

@@ -21,7 +21,7 @@ sealed interface ImageMessage {
 
   record Open(boolean includeLog) implements ImageMessage {}
 
-  /** A keep-alive while the source creates and verifies its checkpoint. */
+  /** A keep-alive while the source creates or verifies its checkpoint. */
   record Preparing() implements ImageMessage {}
 
   record Opened(ImageManifest manifest) implements ImageMessage {}
@@ -34,6 +34,10 @@ sealed interface ImageMessage {
 
   record EntriesRead(List<LogEntry> entries) implements ImageMessage {}
 
+  record VerifyFiles() implements ImageMessage {}
+
+  record FilesVerified() implements ImageMessage {}
+
   record Failure(String reason) implements ImageMessage {}
 
   /** The order is part of the wire format. */
@@ -45,7 +49,9 @@ sealed interface ImageMessage {
     CHUNK_READ,
     READ_ENTRIES,
     ENTRIES_READ,
-    FAILURE
+    FAILURE,
+    VERIFY_FILES,
+    FILES_VERIFIED
   }
 
   static void write(Encoder out, ImageMessage message) {
@@ -76,6 +82,8 @@ sealed interface ImageMessage {
         out.writeEnum(Type.ENTRIES_READ);
         EntryCodec.writeEntries(out, entries);
       }
+      case VerifyFiles() -> out.writeEnum(Type.VERIFY_FILES);
+      case FilesVerified() -> out.writeEnum(Type.FILES_VERIFIED);
       case Failure(String reason) -> {
         out.writeEnum(Type.FAILURE);
         out.writeString(reason);
@@ -97,6 +105,8 @@ sealed interface ImageMessage {
       case CHUNK_READ -> new ChunkRead(Chunk.read(in));
       case READ_ENTRIES -> new ReadEntries(ValueCodec.readIndex(in));
       case ENTRIES_READ -> new EntriesRead(EntryCodec.readEntries(in));
+      case VERIFY_FILES -> new VerifyFiles();
+      case FILES_VERIFIED -> new FilesVerified();
       case FAILURE -> new Failure(in.readString());
     };
   }

@@ -94,15 +94,29 @@ public final class ImageServer implements AutoCloseable {
         instanceof ImageMessage.Open(boolean includeLog))) {
       throw new ImageUnavailableException("the first frame must open an image");
     }
-    Future<?> keepAlive =
-        connection.scheduleRepeatedly(
-            () -> connection.send(new ImageMessage.Preparing(), ImageMessage::write),
-            KEEP_ALIVE_INTERVAL);
+    Future<?> keepAlive = startKeepAlive(connection);
     try {
       return provider.exportImage(includeLog);
     } finally {
       keepAlive.cancel(false);
     }
+  }
+
+  private static ImageMessage verifyFiles(FrameConnection connection, ImageSource image)
+      throws IOException {
+    Future<?> keepAlive = startKeepAlive(connection);
+    try {
+      image.verifyFiles();
+      return new ImageMessage.FilesVerified();
+    } finally {
+      keepAlive.cancel(false);
+    }
+  }
+
+  private static Future<?> startKeepAlive(FrameConnection connection) {
+    return connection.scheduleRepeatedly(
+        () -> connection.send(new ImageMessage.Preparing(), ImageMessage::write),
+        KEEP_ALIVE_INTERVAL);
   }
 
   private void answerRequests(FrameConnection connection, ImageSource image) throws IOException {
@@ -114,8 +128,10 @@ public final class ImageServer implements AutoCloseable {
                 new ImageMessage.ChunkRead(image.readChunk(request));
             case ImageMessage.ReadEntries(LogIndex firstIndex) ->
                 new ImageMessage.EntriesRead(image.readEntries(firstIndex));
+            case ImageMessage.VerifyFiles() -> verifyFiles(connection, image);
             default ->
-                throw new ImageUnavailableException("expected a request for a chunk or entries");
+                throw new ImageUnavailableException(
+                    "expected a request for a chunk, entries or a verification");
           };
       connection.send(response, ImageMessage::write);
       LockSupport.parkNanos(pacer.computeNextPauseNanos());

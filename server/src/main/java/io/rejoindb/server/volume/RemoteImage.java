@@ -22,12 +22,10 @@ public final class RemoteImage implements ImageSource {
   /** Verifying a checkpoint reads all of it. A source that takes longer is given up. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(10);
 
-  /** Lets the source's read, the network and the receiver's write overlap. */
-  private static final int MAX_PENDING_CHUNK_COUNT = 8;
-
   private final Deque<ChunkRequest> pendingChunks = new ArrayDeque<>();
   private final FrameConnection connection;
   private final ImageManifest manifest;
+  private boolean verificationRequested;
 
   private RemoteImage(FrameConnection connection, ImageManifest manifest) {
     this.connection = connection;
@@ -58,14 +56,32 @@ public final class RemoteImage implements ImageSource {
   }
 
   @Override
+  public void prefetchChunk(ChunkRequest request) {
+    pendingChunks.add(request);
+    connection.send(new ImageMessage.ReadChunk(request), ImageMessage::write);
+  }
+
+  @Override
   public Chunk readChunk(ChunkRequest request) throws IOException {
     if (!request.equals(pendingChunks.peek())) {
       discardPendingChunks();
-      sendChunkRequest(request);
+      prefetchChunk(request);
     }
-    requestFollowingChunks();
     pendingChunks.remove();
     return receive(connection, ImageMessage.ChunkRead.class).chunk();
+  }
+
+  @Override
+  public void verifyFiles() throws IOException {
+    verificationRequested = true;
+    discardPendingChunks();
+    connection.send(new ImageMessage.VerifyFiles(), ImageMessage::write);
+    receive(connection, ImageMessage.FilesVerified.class);
+  }
+
+  /** Returns whether a copy has failed verification, so that the source may be corrupt. */
+  boolean isVerificationRequested() {
+    return verificationRequested;
   }
 
   @Override
@@ -78,25 +94,6 @@ public final class RemoteImage implements ImageSource {
   @Override
   public void close() {
     connection.close();
-  }
-
-  /** A reader that lacks one chunk lacks the rest of the file, and asks for it in order. */
-  private void requestFollowingChunks() {
-    ChunkRequest last = pendingChunks.getLast();
-    long fileBytes = manifest.files().get(last.fileIndex()).sizeBytes();
-    long offset = last.offset() + last.byteCount();
-    while (last.localChecksum() == null
-        && offset < fileBytes
-        && pendingChunks.size() < MAX_PENDING_CHUNK_COUNT) {
-      int byteCount = (int) Math.min(last.byteCount(), fileBytes - offset);
-      sendChunkRequest(new ChunkRequest(last.fileIndex(), offset, byteCount, null));
-      offset += byteCount;
-    }
-  }
-
-  private void sendChunkRequest(ChunkRequest request) {
-    pendingChunks.add(request);
-    connection.send(new ImageMessage.ReadChunk(request), ImageMessage::write);
   }
 
   private void discardPendingChunks() throws ImageUnavailableException {

@@ -1,6 +1,5 @@
 package io.rejoindb.server.volume;
 
-import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -20,7 +19,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +55,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   public ThreadedReplicaStorage(
       Volume volume,
       Executor coreExecutor,
-      Function<Peer, CompletableFuture<Channel>> imageConnector,
+      ImageConnector imageConnector,
       StorageListener listener) {
     this.volume = volume;
     this.listener = listener;

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** A local disk whose files can refuse to grow, fail a sync, or hold a sync back. */
 final class FaultyDisk implements Disk {
@@ -34,6 +35,17 @@ final class FaultyDisk implements Disk {
       @Override
       public AppliedState verify(Disk ignored, String directory) throws IOException {
         return stores.verify(disk, directory);
+      }
+
+      @Override
+      public AppliedState verifyExcept(Disk ignored, String directory, Predicate<String> isExcluded)
+          throws IOException {
+        return stores.verifyExcept(disk, directory, isExcluded);
+      }
+
+      @Override
+      public void verifyFile(Disk ignored, String path) throws IOException {
+        stores.verifyFile(disk, path);
       }
     };
   }

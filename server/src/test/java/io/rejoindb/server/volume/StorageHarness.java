@@ -79,7 +79,7 @@ final class StorageHarness implements StorageListener, Closeable {
             OPTIONS,
             new Random());
     volume.saveState(volume.getState().withHistory(HISTORY));
-    storage = new ThreadedReplicaStorage(volume, events::add, this::connect, this);
+    storage = new ThreadedReplicaStorage(volume, events::add, (source, _) -> connect(source), this);
     new ServerBootstrap()
         .group(network)
         .channel(LocalServerChannel.class)

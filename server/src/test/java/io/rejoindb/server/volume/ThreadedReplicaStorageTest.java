@@ -157,7 +157,7 @@ class ThreadedReplicaStorageTest {
   }
 
   @Test
-  void aCorruptSourceSendsNothingAndLearnsOfItsCorruption() throws Exception {
+  void aCorruptImageIsNotStagedAndItsSourceLearnsOfTheCorruption() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
       commit(source, createEntries(1, 1, 20));
       source.volume.exportImage(false).close();
@@ -172,7 +172,7 @@ class ThreadedReplicaStorageTest {
       assertThat(fetchImage(source.peer)).isEmpty();
       source.runUntil(
           () -> source.notifications.stream().anyMatch(CorruptDataException.class::isInstance));
-      assertThat(directory.resolve("replica/data-2")).doesNotExist();
+      assertThat(replica.notifications).isEmpty();
     }
   }
 

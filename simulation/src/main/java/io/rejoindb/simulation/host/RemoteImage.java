@@ -61,6 +61,14 @@ final class RemoteImage implements ImageSource {
   }
 
   @Override
+  public void verifyFiles() throws IOException {
+    performRemotely(() -> {
+      requireNonNull(source).verifyFiles();
+      return true;
+    });
+  }
+
+  @Override
   public List<LogEntry> readEntries(LogIndex firstIndex) throws IOException {
     return performRemotely(() -> requireNonNull(source).readEntries(firstIndex));
   }

@@ -86,6 +86,11 @@ public final class LocalDisk implements Disk, AutoCloseable {
     }
   }
 
+  /** Returns whether the file at {@code path} can be opened with {@code O_DIRECT}. */
+  public boolean allowsDirectReads(String path) {
+    return LocalFile.allowsDirectReads(resolve(path));
+  }
+
   @Override
   public List<String> list(String path) throws IOException {
     try (Stream<Path> children = Files.list(resolve(path))) {

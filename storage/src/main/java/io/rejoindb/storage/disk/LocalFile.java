@@ -56,6 +56,14 @@ final class LocalFile implements DiskFile {
     }
   }
 
+  static boolean allowsDirectReads(Path path) {
+    try (FileChannel _ = FileChannel.open(path, READ, DIRECT)) {
+      return true;
+    } catch (IOException | UnsupportedOperationException unsupported) {
+      return false;
+    }
+  }
+
   /** O_DIRECT is exported by jdk.unsupported; a direct reference is an unsuppressible warning. */
   private static OpenOption findDirectOption() {
     try {

@@ -6,6 +6,8 @@ import io.rejoindb.storage.disk.Disk.OpenMode;
 import io.rejoindb.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +19,16 @@ import java.util.Objects;
  * incremental.
  */
 public final class CheckpointCopier {
+  /** Lets the source's read, the network and the receiver's write overlap. */
+  private static final int MAX_PENDING_CHUNK_COUNT = 8;
+
   private final ImageSource source;
   private final List<ImageFile> files;
   private final Disk disk;
   private final String directory;
   private final int chunkBytes;
   private final Map<String, Long> localSizes = new HashMap<>();
+  private final Deque<ChunkRequest> pendingRequests = new ArrayDeque<>();
   private int fileIndex;
   private long offset;
   private long completedBytes;
@@ -91,11 +97,12 @@ public final class CheckpointCopier {
   public void copyNextChunk() throws IOException {
     ImageFile file = files.get(fileIndex);
     String path = Disk.join(directory, file.name());
-    int byteCount = (int) Math.min(chunkBytes, file.sizeBytes() - offset);
-    if (byteCount > 0) {
-      copyChunk(path, byteCount, localSizes.getOrDefault(file.name(), 0L) >= offset + byteCount);
-      offset += byteCount;
-      completedBytes += byteCount;
+    prefetchChunks(file, path);
+    ChunkRequest request = pendingRequests.poll();
+    if (request != null) {
+      copyChunk(path, request);
+      offset += request.byteCount();
+      completedBytes += request.byteCount();
     }
     if (offset == file.sizeBytes()) {
       try (DiskFile copy = disk.open(path, OpenMode.WRITE)) {
@@ -108,6 +115,7 @@ public final class CheckpointCopier {
   private void completeFile() throws IOException {
     fileIndex++;
     offset = 0;
+    pendingRequests.clear();
     if (isComplete()) {
       disk.syncDirectory(directory);
     }
@@ -119,11 +127,22 @@ public final class CheckpointCopier {
     return new ChunkRequest(fileIndex, start, byteCount, Checksums.compute(ByteBuffer.wrap(local)));
   }
 
-  private void copyChunk(String path, int byteCount, boolean existsLocally) throws IOException {
-    ChunkRequest request =
-        existsLocally
-            ? createComparingRequest(path, offset, byteCount)
-            : new ChunkRequest(fileIndex, offset, byteCount, null);
+  private void prefetchChunks(ImageFile file, String path) throws IOException {
+    long start = offset + (long) pendingRequests.size() * chunkBytes;
+    while (start < file.sizeBytes() && pendingRequests.size() < MAX_PENDING_CHUNK_COUNT) {
+      int byteCount = (int) Math.min(chunkBytes, file.sizeBytes() - start);
+      ChunkRequest request =
+          localSizes.getOrDefault(file.name(), 0L) >= start + byteCount
+              ? createComparingRequest(path, start, byteCount)
+              : new ChunkRequest(fileIndex, start, byteCount, null);
+      source.prefetchChunk(request);
+      pendingRequests.add(request);
+      start += byteCount;
+    }
+  }
+
+  private void copyChunk(String path, ChunkRequest request) throws IOException {
+    int byteCount = request.byteCount();
     Chunk chunk = source.readChunk(request);
     byte[] bytes = chunk.bytes();
     boolean intact =

@@ -10,8 +10,17 @@ import java.util.List;
 public interface ImageSource extends Closeable {
   ImageManifest getManifest();
 
+  /** Announces a later {@link #readChunk}, so that a remote source can send the chunk meanwhile. */
+  default void prefetchChunk(ChunkRequest request) {}
+
   /** Reads a range of a checkpoint file. */
   Chunk readChunk(ChunkRequest request) throws IOException;
+
+  /**
+   * Has the source verify its own files, because a copy of them failed verification. It throws if
+   * they are corrupt, and the source's volume is then rebuilt.
+   */
+  void verifyFiles() throws IOException;
 
   /** Reads one or more of the manifest's log entries, from {@code firstIndex} on. */
   List<LogEntry> readEntries(LogIndex firstIndex) throws IOException;

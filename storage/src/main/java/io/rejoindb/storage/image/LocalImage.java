@@ -3,6 +3,7 @@ package io.rejoindb.storage.image;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.Checksums;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.log.LogRange;
@@ -14,15 +15,17 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An image that is read from a verified checkpoint directory and a log on the same disk. */
+/** An image that is read from a checkpoint directory and a log on the same disk. */
 public final class LocalImage implements ImageSource {
   private static final int ENTRY_READ_BYTES = 1 << 20;
 
   private final Disk disk;
+  private final StateStore.Factory stores;
   private final String directory;
   private final @Nullable LogReader log;
   private final ImageManifest manifest;
   private final Closeable cleanup;
+  private boolean verified;
 
   /**
    * Creates an image of the checkpoint in {@code directory} and of the {@code range} of {@code log}
@@ -31,6 +34,7 @@ public final class LocalImage implements ImageSource {
    */
   public LocalImage(
       Disk disk,
+      StateStore.Factory stores,
       String directory,
       HistoryId historyId,
       @Nullable LogReader log,
@@ -38,6 +42,7 @@ public final class LocalImage implements ImageSource {
       Closeable cleanup)
       throws IOException {
     this.disk = disk;
+    this.stores = stores;
     this.directory = directory;
     this.log = log;
     this.manifest = new ImageManifest(historyId, ImageFile.listFiles(disk, directory), range);
@@ -60,6 +65,14 @@ public final class LocalImage implements ImageSource {
         request.readFrom(disk, Disk.join(directory, files.get(request.fileIndex()).name()));
     int checksum = Checksums.compute(ByteBuffer.wrap(bytes));
     return new Chunk(checksum, Objects.equals(request.localChecksum(), checksum) ? null : bytes);
+  }
+
+  @Override
+  public void verifyFiles() throws IOException {
+    if (!verified) {
+      stores.verify(disk, directory);
+      verified = true;
+    }
   }
 
   @Override
