@@ -36,7 +36,6 @@ after the last one.
 - **Resuming did not work.** The core discards after every failed fetch, and that deleted the staged files. They now stay
   until the replica compacts its own log, which shows that it has gone on without them.
 
-## Left to try
+## Later changes
 
-The receiver's verification is a quarter of the time, and reads back what was just written past the page cache.
-Verifying each file while the next one arrives would hide it.
+Verifying at both ends did not scale to 20 GB. [Catch-up](catch-up.md) describes what replaced it.
