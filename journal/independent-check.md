@@ -67,6 +67,8 @@ each failed on a falsified history.
 | 48c5b6b | 11 | no | 267,585 | 86,470 | 1,197 (251) | 15,766 | 0 |
 | 48c5b6b | 11 | yes | 263,018 | 82,238 | 1,197 (212) | 11,799 | 0 |
 | 131bd13 | 21 | yes | 212,496 | 92,984 | 1,131 (215) | 11,624 | 0 |
+| 7146750 | 31 | no | 277,447 | 112,421 | 1,189 (283) | 20,467 | 0 |
+| 7146750 | 31 | yes | 281,481 | 111,337 | 1,239 (262) | 15,201 | 0 |
 
 Two earlier runs failed for mistakes in the audit: it parsed a metric wrongly, and its role test used one
 token with two keys. Seed 21 without a witness never started, because another program held five of its ports;
