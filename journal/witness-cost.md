@@ -36,10 +36,19 @@ Other jobs decided the throughput in the second table, so only its CPU row says 
 The witness process used 0.02 cores, 25 syncs a second and 60 MiB. Here it served one group; in a real
 cluster about 50 share the process and its syncs.
 
+Later runs at e551402 on idle 8-vCPU VMs added restarts and a second witness; see
+[performance.md](../docs/performance.md#witnesses-and-exactly-once-writes). During a faulty rolling restart,
+the median write p99 was 12.1 ms without a witness, 16.1 with one and 19.8 with two, and the ranges did not
+overlap. That fits the quorum, since with one data member away a write waits for all four others or for the
+hedge delay of 4 ms, but the cause was not isolated. Median top throughput was 11% lower with one witness or
+two, and the ranges overlapped.
+
 ## Decision
 
 A witness adds 3 to 11% to the CPU per operation at the average load and 3 to 8% at the top. Its effect on
-latency is smaller than the difference between runs. It stays the default.
+steady latency is smaller than the difference between runs, but it adds a third to the write p99 during
+restarts. That is 4 ms against 80 s less unavailability per group and year, so one stays the default. A second
+costs as much again and gains 4 s, so it does not.
 
 Not tried: confirming reads with three of the six voters, which intersect every election quorum of four. It
 would remove most of this cost, but needs its own argument for membership changes and recoveries.
