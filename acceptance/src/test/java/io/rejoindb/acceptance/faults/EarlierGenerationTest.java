@@ -19,6 +19,7 @@ import io.rejoindb.testbed.cluster.Links;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +36,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class EarlierGenerationTest {
 
   /** The leader keeps its role for this long without a quorum, and so could count a message. */
-  private static final Map<String, Object> SETTINGS = Map.of("timing.election_timeout", "6s");
+  private static final Map<String, Object> SETTINGS =
+      Clusters.createSettings(Duration.ofSeconds(6));
 
   @RegisterExtension final Clusters clusters = new Clusters();
 

@@ -39,8 +39,7 @@ class LinkFaultsTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    Map<String, Object> settings =
-        Map.of("timing.election_timeout", ELECTION_TIMEOUT.toMillis() + "ms");
+    Map<String, Object> settings = Clusters.createSettings(ELECTION_TIMEOUT);
     cluster = clusters.start(clusters.create(Clusters.createLayout(1, 1), 1, settings));
     load = clusters.startLoad(cluster);
     members = listLeaderFirst(cluster);
