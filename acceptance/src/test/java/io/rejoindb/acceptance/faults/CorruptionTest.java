@@ -98,10 +98,15 @@ class CorruptionTest {
     ServerProcess leader = restartVictimAsLeader();
     corruptValue(".log", SMALL_RECORDS.createValue(0));
 
-    ServerProcess learner = restartOnEmptyVolume(members.getLast());
+    // Repeats only if the victim loses its leadership before it reads the entry.
+    while (!leader.hasLoggedEvent("VOLUME_CORRUPT")) {
+      moveLeaderTo(cluster, victim);
+      ServerProcess learner = restartOnEmptyVolume(members.getLast());
+      learner.waitForEvent("PROVEN", TIMEOUT);
+      assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
+    }
 
     assertRebuilds(leader);
-    assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
   }
 
   @ParameterizedTest
@@ -111,7 +116,10 @@ class CorruptionTest {
     BulkRecords records = suffix.equals(".sst") ? SMALL_RECORDS : LARGE_RECORDS;
     corruptValue(suffix, records.createValue(7));
 
-    records.assertIntact(client);
+    do {
+      moveLeaderTo(cluster, victim);
+      records.assertIntact(client);
+    } while (!leader.hasLoggedEvent("VOLUME_CORRUPT"));
 
     assertRebuilds(leader);
   }

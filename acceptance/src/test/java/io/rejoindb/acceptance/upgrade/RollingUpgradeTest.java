@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -45,7 +44,7 @@ class RollingUpgradeTest {
             clusters.create(
                 Clusters.createLayout(1, 1),
                 0,
-                Map.of("timing.election_timeout", "1s"),
+                Clusters.STABLE_LEADER,
                 new Launcher(launcherLink)));
     RejoinClient client = clusters.connect(cluster);
     load = clusters.startLoad(cluster);
