@@ -57,3 +57,17 @@ just before, at load average 90 and with the 5 ms pause goal of that time, colla
 What is left is that warm means C1. A new hot leader is slower for about two seconds, until C2 has
 compiled its request path and G1 has grown its heap. More rounds would make every start of every
 replica pay for that.
+
+## Everything together
+
+The same command with volumes on the disk, alternately before these changes and after them. The later build
+also has other work of the same hour, such as the default JIT thresholds and a longer pause goal.
+
+| Run | Before: handovers, write p99, stall | After | Load average |
+| --- | --- | --- | --- |
+| 1 | 5, 36 ms, 75 ms | 2, 7.4 ms, 37 ms | 34, 38 |
+| 2 | 1, 9.2 ms, 62 ms | 2, 8.2 ms, 35 ms | 32, 24 |
+| 3 | 5, 39 ms, 79 ms | 2, 7.7 ms, 41 ms | 18, 26 |
+
+With a single handover, the old build's p99 was nearly as good: most of the gain in p99 comes from moving
+the leader less often, and the gain in the stall from the rest.
