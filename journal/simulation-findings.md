@@ -142,6 +142,12 @@ membership was held to rule 2. In 4134155 a forced history was exempt from the b
 although all three members were cloned or given other volumes after the force. Damage after a force now counts. A restart
 on the same volume does not, so those runs stay checked.
 
+## Leaders that only hand over
+
+In seed 9433054 at commit 0dc7d66, every data voter had a caught-up clone. A leader whose own seat is claimed
+hands over before it proposes any membership, so leadership went round for 7,600 terms, and the two learners
+were never promoted. No answer was wrong. This is not fixed: stopping the duplicates should end it.
+
 ## The core's refinements
 
 | Refinement | Evidence |
