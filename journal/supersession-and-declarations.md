@@ -49,3 +49,15 @@ Once the group has recovered, the member is `ABSENT` in the log and needs no dec
 
 The simulator had met a simpler case earlier, and its accounting had kept a declared voter damaged
 until its next generation. That exception is gone, so the checked bound is now the stated one.
+
+## What remains: declaring a member that is still serving (seed 6616918 at 0dc7d66)
+
+Removing that exception whole was a wrong guess. In a group of three, A and C serve. C is cloned, and
+the clone and B are cut off from them. The operator declares A lost there. A commits another entry, and
+so counts as repaired. Then the clone and B recover without A, and A's recent writes are lost.
+
+No rule can prevent this: to the clone and B it is a dead A and a restarted C. Two of three members are
+unaccounted for at that recovery, so the error was in the wording of the bound. A declared member now
+stays damaged while the processes that the operator told keep the declaration. The simulator charges it
+only when such a process uses it, so a declaration that comes back from a volume is still a violation,
+and the mutant that persists declarations is still caught.

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
   private static final int MAX_BACKOFF_EXPONENT = 5;
 
+  /** How many election timeouts other groups get to answer; a JVM that has just started is slow. */
+  private static final int WATERMARK_TIMEOUT_COUNT = 5;
+
   /** Confirms that the reporters are still there before a Prepare unproves them. */
   private static final class ProbeRound {
     final long number;
@@ -164,14 +167,17 @@ public final class Coordinator {
   }
 
   private ProbeRound startProbe() {
-    ProbeRound round =
-        new ProbeRound(announcer.drawProbeNumber(), context.timers.now() + getRoundTimeout());
+    long watermarkTimeout = WATERMARK_TIMEOUT_COUNT * context.timing.electionTimeout();
+    long deadline =
+        context.timers.now()
+            + Math.max(getRoundTimeout(), watermarkTimeout + context.timing.electionTimeout());
+    ProbeRound round = new ProbeRound(announcer.drawProbeNumber(), deadline);
     probe = round;
     context
         .ports
         .watermarks()
         .fetchWatermarks(
-            Duration.ofNanos(context.timing.electionTimeout()),
+            Duration.ofNanos(watermarkTimeout),
             watermarks -> {
               watermarks.forEach(assessor::addWatermark);
               round.hasWatermarks = true;

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  * recovery appends its membership while a majority is damaged.
  */
 public final class FaultBound implements Observer, CommittedLog.Listener {
+  private record HeldDeclaration(CoreHost holder, MemberName name) {}
+
+  private final Map<MemberName, Member> declaredMembers = new HashMap<>();
+  private final Set<HeldDeclaration> heldDeclarations = new HashSet<>();
   private final Trace trace;
   private final Generations generations;
   private final CommittedLog committedLog;
@@ -104,6 +109,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   }
 
   public void recordDeclaration(Member member) {
+    declaredMembers.put(member.name(), member);
     markNewDamage(member);
   }
 
@@ -155,6 +161,15 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     switch (event.kind()) {
       case ADMITTED ->
           getSeat(core.getProcess().getMember()).removeUnaccounted(core.getProcess(), lastProposed);
+      case DECLARED_LOST -> heldDeclarations.add(new HeldDeclaration(core, event.member()));
+      case RECOVERY_USED_DECLARATION -> {
+        // A declaration that did not come from the operator to this process is no excuse.
+        Member declared = declaredMembers.get(event.member());
+        if (declared != null
+            && heldDeclarations.contains(new HeldDeclaration(core, event.member()))) {
+          markNewDamage(declared);
+        }
+      }
       case RECOVERY_MEMBERSHIP_APPENDED -> checkRecovery(core, dataSeatCount);
       case RECOVERY_USED_WITNESS -> checkRecovery(core, seats.size());
       default -> {}
