@@ -145,8 +145,9 @@ on the same volume does not, so those runs stay checked.
 ## Leaders that only hand over
 
 In seed 9433054 at commit 0dc7d66, every data voter had a caught-up clone. A leader whose own seat is claimed
-hands over before it proposes any membership, so leadership went round for 7,600 terms, and the two learners
-were never promoted. No answer was wrong. This is not fixed: stopping the duplicates should end it.
+handed over before it proposed any membership, so leadership went round for 7,600 terms, and the two learners
+were never promoted. No answer was wrong. It now hands over only when no other change is due and a spare
+voter lets its successor move the seat. Kept as `CLONE_EVERY_VOTER`.
 
 ## The core's refinements
 

@@ -114,6 +114,13 @@ final class Leader {
     }
     if (!handover.isActive() && isMembershipSettled()) {
       planner.proposeChange();
+      // Only after the other changes: if every voter's seat is claimed, no leader would make any.
+      if (isMembershipSettled()
+          && planner.isOwnSeatClaimed()
+          && handover.isRetryDue()
+          && Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0) {
+        handover.start(null, "the leader's own seat is due to change hands");
+      }
     }
     return true;
   }
@@ -136,10 +143,7 @@ final class Leader {
     if (context.isLeaving()) {
       return "the leader is shutting down";
     }
-    if (context.isStorageStalled()) {
-      return "the leader's volume is stalled";
-    }
-    return planner.isOwnSeatClaimed() ? "the leader's own seat is due to change hands" : null;
+    return context.isStorageStalled() ? "the leader's volume is stalled" : null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -75,6 +76,21 @@ final class QuorumScenarios {
     script.settle();
     script.heal();
     requireRejection(script, read);
+  }
+
+  /** Each of the three voters has a clone, so every leader finds its own seat claimed. */
+  static void cloneEveryVoter(Script script) {
+    script.cutPower("DE");
+    script.requireRole("DE", Role.ABSENT);
+    List<ReplicaProcess> originals = script.listProcesses("ABC");
+    script.startOn(script.copyVolumes("ABC"));
+    script.check(
+        "no leader hands over without a spare voter",
+        !script.waitForEvents(ReplicaEvent.Kind.TRANSFER_STARTED, 1));
+    script.restart("DE");
+    script.require(
+        "the clones replace the originals",
+        () -> originals.stream().noneMatch(ReplicaProcess::isRunning));
   }
 
   private static void requireRejection(Script script, ClientRequest read) {

@@ -29,6 +29,7 @@ public enum Scenario {
   CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
   RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
+  CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),
   REPLACE_CLONE_BY_ORIGINAL(3, 0, RecoveryScenarios::replaceCloneByOriginal),
   ROLL_BACK_TO_DECLARATION(3, 0, RecoveryScenarios::rollBackToDeclaration),
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, ForcedRecoveryScenarios::forceRecoveryWithPendingWrite),
