@@ -69,6 +69,8 @@ each failed on a falsified history.
 | 131bd13 | 21 | yes | 212,496 | 92,984 | 1,131 (215) | 11,624 | 0 |
 | 7146750 | 31 | no | 277,447 | 112,421 | 1,189 (283) | 20,467 | 0 |
 | 7146750 | 31 | yes | 281,481 | 111,337 | 1,239 (262) | 15,201 | 0 |
+| cbd2e7e | 41 | no | 267,357 | 129,784 | 1,196 (164) | 17,372 | 0 |
+| cbd2e7e | 41 | yes | 217,809 | 98,579 | 1,156 (219) | 10,360 | 0 |
 
 Two earlier runs failed for mistakes in the audit: it parsed a metric wrongly, and its role test used one
 token with two keys. Seed 21 without a witness never started, because another program held five of its ports;
