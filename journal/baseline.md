@@ -20,3 +20,16 @@ Memory has halved; CPU has fallen by 5% at most.
 With `orders` on tmpfs, from second 55 to 70, side by side on saturated cores, `baseline` used 0.96, 0.87 and
 0.63 cores and a mean of 112 MiB. A later commit, with the AOT cache and the leader warm-up, used 1.01, 1.01
 and 0.92 cores and 88 to 97 MiB. So in its second minute the newer version used more CPU.
+
+## Top throughput
+
+The tag is 8804776. An idle 32 vCPU AMD EPYC VM; 100,000 uniform keys, 1 KiB values, `--concurrency 4096
+--client-threads 8`, 3 to 5 s after a warm-up of 5 or 6 s. [hot-group.md](hot-group.md) has the changes.
+
+| | `baseline` | 3822637 |
+| --- | --- | --- |
+| Thousand writes/s, alternating | 98, 106, 93 | 134, 159, 155 |
+| CPU per write, µs | 100, 78, 82 | 71, 63, 64 |
+| Thousand writes/s, on another such VM | 103, 100, 106 | |
+| Million reads/s, on that VM | 1.51, 1.27, 1.79 | Not measured |
+| CPU per read, µs | 3.4, 3.5, 3.1 | Not measured |
