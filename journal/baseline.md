@@ -1,4 +1,32 @@
-# The tag `baseline` at an average group's load
+# The tag `baseline`
+
+The tag is commit 8804776, the first at which `./rejoindb demo` worked. Later versions are measured against it.
+
+## Events
+
+One group, a witness and the load generator on an otherwise idle VM with 8 AMD EPYC vCPUs, one VM per event,
+over loopback. Two round trips and a sync had a p99 of 1.2 to 3.6 ms. The three systems ran alternately, with
+`bench --scenario NAME --workload key-value --keys-per-group 10000 --preload --warm-up 10s --duration 15s`.
+Each cell has every run that finished; no history had a violation.
+
+| | `baseline` | e551402 | etcd 3.5.16 |
+| --- | --- | --- | --- |
+| **The main number**, faulty rolling restart: write p99, ms | 148, 108 | 26, 27, 18 | Needs an operator |
+| Its longest write stall, ms | 303, 202 | 73, 71, 51 | |
+| Rolling restart: write p99, ms | 162, 98, 81 | 26, 24, 12 | 9.7, 6.5, 5.4 |
+| Its longest write stall, ms | 251, 183, 141 | 73, 67, 41 | 13, 22, 25 |
+| Leader killed: write gap, ms | 193, 195, 234 | 85, 111, 99 | 1,224, 2,039, 1,547 |
+| Leader paused: write gap, ms | 438, 438, 433 | 338, 371, 350 | 1,171, 1,493, 2,146 |
+| Steady: write p99, ms | 5.6, 5.2, 5.1 | 7.9, 5.3, 3.2 | 8.8, 6.6, 5.7 |
+| Exec to voter, ms | 2,153, 2,073, 2,088 | 736, 809, 769 | |
+| Cold restart: longest write stall, ms | 3,805, 3,572, 3,270 | 2,217, 1,882, 1,809 | 564, 496, 533 |
+| Mean memory per replica, steady, MiB | 118, 118, 120 | 109, 105, 105 | |
+
+One `baseline` run of the faulty restart never started, because one replica did not listen. On these VMs the
+test bed's ports lay in the ephemeral range, which caused the same symptom in tests. etcd, which starts in a third
+of the time and needs no warm-up, wins the planned restart and the cold restart.
+
+## An average group's load
 
 150 writes/s and 625 reads/s on a shared 32-vCPU AMD EPYC VM, with one virtual disk and loopback. Every
 history was checked. [average-group.md](average-group.md) has the roofline and the changes.
