@@ -71,6 +71,8 @@ each failed on a falsified history.
 | 7146750 | 31 | yes | 281,481 | 111,337 | 1,239 (262) | 15,201 | 0 |
 | cbd2e7e | 41 | no | 267,357 | 129,784 | 1,196 (164) | 17,372 | 0 |
 | cbd2e7e | 41 | yes | 217,809 | 98,579 | 1,156 (219) | 10,360 | 0 |
+| d4cbe5d | 51 | no | 291,952 | 140,753 | 1,253 (159) | 23,904 | 0 |
+| d4cbe5d | 51 | yes | 237,152 | 106,578 | 1,202 (180) | 14,434 | 0 |
 
 Two earlier runs failed for mistakes in the audit: it parsed a metric wrongly, and its role test used one
 token with two keys. Seed 21 without a witness never started, because another program held five of its ports;
