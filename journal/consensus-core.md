@@ -26,7 +26,8 @@ These were decided by argument before any code ran. No alternative was built or 
    disk could then commit, and so apply, everything before M. Now it only unlocks the next entry.
 2. **An unheard witness may be a placeholder** when all data members have reported. Without that, a
    group whose K has three data voters and a witness could not recover with the witness down, even
-   with all five data members up.
+   with all five data members up. **This was unsafe and is gone**: see
+   [simulation-findings.md](simulation-findings.md#an-unheard-witness-as-a-placeholder).
 3. **A non-voter's volume also matches by the seat's last voter generation.** A leader can register a
    clone that is then discarded; the intact original no longer matched. Nothing that a learner
    acknowledged was counted, so the original is as good. Voters keep the strict test.

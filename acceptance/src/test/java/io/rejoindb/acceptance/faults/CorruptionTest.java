@@ -99,14 +99,16 @@ class CorruptionTest {
     corruptValue(".log", SMALL_RECORDS.createValue(0));
 
     // Repeats only if the victim loses its leadership before it reads the entry.
-    while (!leader.hasLoggedEvent("VOLUME_CORRUPT")) {
+    ServerProcess learner;
+    do {
       moveLeaderTo(cluster, victim);
-      ServerProcess learner = restartOnEmptyVolume(members.getLast());
+      learner = restartOnEmptyVolume(members.getLast());
       learner.waitForEvent("PROVEN", TIMEOUT);
       assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
-    }
+    } while (!leader.hasLoggedEvent("VOLUME_CORRUPT"));
 
     assertRebuilds(leader);
+    assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
   }
 
   @ParameterizedTest

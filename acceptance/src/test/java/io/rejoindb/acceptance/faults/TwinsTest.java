@@ -93,7 +93,7 @@ class TwinsTest {
     Path volume = cluster.getVolumes().copyVolume(holder);
     Address address = cluster.getAddresses().getSpareAddress(name);
 
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 4; round++) {
       ServerProcess newcomer = startTwin(name, volume, address);
       assertThat(holder.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
       volume = holder.getVolume();
@@ -108,7 +108,7 @@ class TwinsTest {
             .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
             .sorted()
             .toList();
-    assertThat(times).hasSize(3);
+    assertThat(times).hasSize(4);
     for (int index = 1; index < times.size(); index++) {
       // The delay starts at four election timeouts; three leave room for the log's own clock.
       assertThat(Duration.between(times.get(index - 1), times.get(index)))

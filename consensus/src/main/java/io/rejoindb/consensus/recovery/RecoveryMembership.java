@@ -71,16 +71,14 @@ final class RecoveryMembership {
   }
 
   /**
-   * Returns whether a voter may lose its process in M. An unheard witness may if every data member
-   * is accounted for, because every quorum of K then contains a prepared process.
+   * Returns whether a voter may lose its process in M. An unheard one never does, not even a
+   * witness: its intact volume would later vouch for a membership that M has replaced.
    */
   private boolean isDemoted(Seat seat) {
     if (!seat.isVoter() || evidence.hasMatchingVolume(seat)) {
       return false;
     }
-    return evidence.isHeard(seat)
-        || evidence.isDeclaredLost(seat)
-        || (seat.isWitness() && evidence.listMissingMembers().isEmpty());
+    return evidence.isHeard(seat) || evidence.isDeclaredLost(seat);
   }
 
   /**

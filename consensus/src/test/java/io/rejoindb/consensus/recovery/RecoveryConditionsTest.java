@@ -41,6 +41,7 @@ class RecoveryConditionsTest {
     "ABCDEW,'','',ABDE,W,WAITING_FOR_MEMBERS",
     "ABCDE,W,'',ABDEW,'',WAITING_FOR_MEMBERS",
     "ABCW,'',DE,ABDEW,'',WAITING_FOR_MEMBERS",
+    "ABCW,'',DE,ABCDE,'',TOO_FEW_USABLE_MEMBERS",
     "ABCW,'',DE,ABC,'',TOO_FEW_USABLE_MEMBERS"
   })
   void refusesWithoutEnoughEvidence(
@@ -65,7 +66,7 @@ class RecoveryConditionsTest {
     "ABC,D,E,ADE,BC,VPPLL",
     "ABCDEW,'','',ABDEW,'',VVUVVV",
     "ABCDEW,'','',ABCDE,'',VVVVVU",
-    "ABCW,'',DE,ABCDE,'',VVVLLP"
+    "ABCDEW,'','',ABC,DE,VVVPLU"
   })
   void buildsMWithoutPromotingAnybody(
       String voters,

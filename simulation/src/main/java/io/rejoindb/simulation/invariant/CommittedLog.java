@@ -67,6 +67,9 @@ public final class CommittedLog implements Observer {
     for (LogEntry entry : entries) {
       LogPosition last = lastPositions.getOrDefault(history, LogPosition.ZERO);
       if (entry.index().isAfter(last.index())) {
+        if (!entry.index().equals(last.index().next())) {
+          membership = null; // A forced history is replayed in part: a snapshot hid the steps.
+        }
         lastPositions.put(history, entry.position());
         reportEntry(core, history, entry, entry.position().term().isAfter(last.term()));
       }

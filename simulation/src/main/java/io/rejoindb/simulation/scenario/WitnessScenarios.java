@@ -41,12 +41,14 @@ final class WitnessScenarios {
     script.requireWrite();
   }
 
-  /** D and E are absent, so the witness is one of only four voters. It never returns from a cut. */
+  /** D and E are absent, so the witness is one of only four voters. After a cut it is needed. */
   static void loseWitnessInPowerCut(Script script) {
     script.cutPower("DE");
     script.requireRole("DE", Role.ABSENT);
     script.cutPower("ABCDEW");
     script.restart("ABCDE");
+    script.requireRefusal();
+    script.restart("W");
     script.requireWrite();
   }
 
