@@ -95,7 +95,11 @@ public final class ServerProcess {
   /** Sends SIGKILL and waits for the exit. */
   public void kill() {
     requestKill();
-    process.onExit().join();
+    // onExit waits by process id, which another process may have by now if this one exited long
+    // ago.
+    if (process.isAlive()) {
+      process.onExit().join();
+    }
   }
 
   /** Sends SIGSTOP, and waits until every thread has stopped and so writes no more. */
