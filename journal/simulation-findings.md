@@ -157,3 +157,29 @@ voter lets its successor move the seat. Kept as `CLONE_EVERY_VOTER`.
 | An unheard witness may be a placeholder | 104 of 2,000 seeds had a witness placeholder. Without it `LOSE_WITNESS_IN_POWER_CUT` stays down. |
 | A non-voter matches by its last voter generation | On the same 50,000 seeds: 4 needless refusals without it, all for too few matching volumes within the bound, and none with it. |
 | A declaration needs a majority of holders | 1,258 of 50,000 seeds recovered on one. That was measured while declarations were persisted, when the rule proved too weak (see above). |
+
+## An unheard witness as a placeholder
+
+The third run of 10 million seeds (commit 7dbe73a) had two failures. Seed 1591010 was the checker's: it
+compared two memberships of a forced history between which a snapshot had hidden the steps. Seed 7166068 was
+real, and came from one of our own refinements.
+
+1. In a group of three, the leader appends an entry that replaces C by a clone, and loses its quorum. The old
+   C and the witness are cut off.
+2. A recovery hears every data member, makes the unheard witness a placeholder, and commits.
+3. B is rolled back. The old C, B and the witness all hold the old membership, in which the witness is a voter on
+   a matching volume. They recover without A.
+
+Only B was damaged. The argument for the refinement had been that every old quorum contains a prepared
+process. That covers old *quorums*; it forgot that the witness's report also stands in for a member in a later
+*recovery*. Counting such a witness as damaged would have fitted the bound to the bug, so the refinement is gone.
+The cost: a group with only three data voters that loses its quorum waits until its witness runs, on any volume.
+`RecoveryConditionsTest` and `LOSE_WITNESS_IN_POWER_CUT` now require that refusal.
+
+It took about 21 million seeds on earlier commits before one reached this, so more such holes may remain.
+
+## Loose ends in the checkers
+
+A second reader found that the accounting for declared members never forgets that a process was told. A
+coordinator that wrongly kept a withdrawn declaration would end its run as beyond the bound, not as a failure.
+Seeds 6616918 and 7166068 have no scripted scenario of their own.
