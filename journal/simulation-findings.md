@@ -154,7 +154,7 @@ voter lets its successor move the seat. Kept as `CLONE_EVERY_VOTER`.
 | Refinement | Evidence |
 | --- | --- |
 | A placeholder commits nothing | 4,943 of 50,000 seeds used one, with no violation. |
-| An unheard witness may be a placeholder | 104 of 2,000 seeds had a witness placeholder. Without it `LOSE_WITNESS_IN_POWER_CUT` stays down. |
+| An unheard witness may be a placeholder | 104 of 2,000 seeds had a witness placeholder. Without it `LOSE_WITNESS_IN_POWER_CUT` stays down. Later [found unsafe](#an-unheard-witness-as-a-placeholder) and removed. |
 | A non-voter matches by its last voter generation | On the same 50,000 seeds: 4 needless refusals without it, all for too few matching volumes within the bound, and none with it. |
 | A declaration needs a majority of holders | 1,258 of 50,000 seeds recovered on one. That was measured while declarations were persisted, when the rule proved too weak (see above). |
 

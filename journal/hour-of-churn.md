@@ -1,0 +1,23 @@
+# An hour of churn on twenty groups
+
+Commit c8fe045, so before several later fixes. Ten 8-vCPU machines ran about ten replicas each, one ran the
+witness, and one the load. Each ran `scheduler --host … --seed 7 --round-interval 10s --duration 3600s
+--final-restart`. The load was `bench --writes-per-second 3000 --reads-per-second 6000 --timeout 30s`. Reads were
+half of the average group's rate, to keep the history within the checker's memory.
+
+| Observation | Cause |
+| --- | --- |
+| About 5,500 faults | The ten surviving logs have 7,230 local entries. 1,889 of them are cold restarts, which every machine of the group logs, and the lost machines' entries are missing. |
+| No failed request for 32 minutes, then 29,875 | One machine was lost for some minutes. Cold restarts went on meanwhile, and the group with two members on it had to wait for them. Its replacement had empty disks. |
+| No further failure until the plan ended | |
+| Then every group was down for five minutes | The scheduler's `killAll` hung on nine machines. It called `Process.onExit` for every process of the hour, and that waits by process id; the ids had wrapped around. It now skips processes that have exited. That fix has not been through another hour. |
+| 19,115 `unreadable_key` | The read-back ran during those five minutes. |
+
+A second machine was lost while the groups were down. After all processes were started by hand, its members on
+empty volumes, `status` showed 20 of 20 groups healthy within a minute. `bench` cannot repeat a read-back, so a
+read-only run over the same key space took its place: 674,000 uniform reads of 20,000 partitions. `check` on both
+histories, 33,876,702 operations, reported only the same 19,115 unreadable keys.
+
+The logs also showed `epoll_ctl` failures on half-closed client sockets, which were fixed separately.
+
+The three-minute rehearsal had passed. It never used enough process ids to show the hang.
