@@ -77,3 +77,6 @@ each failed on a falsified history.
 Two earlier runs failed for mistakes in the audit: it parsed a metric wrongly, and its role test used one
 token with two keys. Seed 21 without a witness never started, because another program held five of its ports;
 the audit now checks them first.
+
+After the last change to the core, the audit ran once more at a806331, on an 8-vCPU VM: 286,529 and 250,233
+requests, 30 faults, no violation.
