@@ -36,6 +36,7 @@ class HttpPortTest {
   void aSingleReplicaCountsAsStartedAndGuardsItsAdministration() throws Exception {
     cluster = clusters.create(Clusters.createLayout(1, 0), 0, Map.of());
     cluster.start(MEMBER).waitForEvent("RECOVERY_WAITING", LocalCluster.TIMEOUT);
+    Conditions.waitUntil("the HTTP port of " + MEMBER, this::isHttpPortOpen);
     String administrator = readPassword(AccessRole.ADMINISTRATOR);
 
     assertThat(get(MEMBER, Endpoints.STARTED_PROBE).statusCode()).isEqualTo(200);
@@ -133,6 +134,16 @@ class HttpPortTest {
           .send(name, cluster.getAddresses().getAddress(name), request);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The HTTP port may open after the core has started. */
+  private boolean isHttpPortOpen() {
+    try {
+      get(MEMBER, Endpoints.STARTED_PROBE);
+      return true;
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 }
