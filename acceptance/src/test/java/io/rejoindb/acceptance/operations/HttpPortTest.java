@@ -109,6 +109,10 @@ class HttpPortTest {
                 .anyMatch(line -> line.matches("rejoindb_spare_voters.* 1\\.0")));
     assertThat(get(MEMBER, Endpoints.METRICS).body())
         .containsPattern("rejoindb_syncs_total.* [1-9]")
+        .containsPattern("rejoindb_gossip_sent_bytes_total.* [1-9]")
+        .containsPattern("rejoindb_gossip_received_bytes_total.* [1-9]")
+        .containsPattern("rejoindb_connections.*purpose=\"consensus\".* [1-9]")
+        .containsPattern("rejoindb_connections.*purpose=\"client\"")
         .contains("rejoindb_write_seconds_bucket");
   }
 

@@ -40,6 +40,7 @@ public final class Gossip implements OutsideWatermarks {
   private final ViewFlood flood;
   private final WatermarkStore watermarkStore;
   private final List<OutboundLink> outboundLinks;
+  private final GossipTraffic traffic = new GossipTraffic();
 
   private long tickCount;
   private boolean isClosed;
@@ -72,7 +73,8 @@ public final class Gossip implements OutsideWatermarks {
 
   /** Accepts and dials neighbors. Any thread may call it. */
   public void start() {
-    connector.accept(Purpose.GOSSIP, channel -> GossipHandler.attach(channel, this::onMessage));
+    connector.accept(
+        Purpose.GOSSIP, channel -> GossipHandler.attach(channel, traffic, this::onMessage));
     coreLoop.execute(() -> {
       outboundLinks.forEach(OutboundLink::connect);
       scheduleTick();
@@ -90,6 +92,10 @@ public final class Gossip implements OutsideWatermarks {
             stored -> watermarkStore.attachFile(file, stored, blockingExecutor), coreLoop);
   }
 
+  public GossipTraffic getTraffic() {
+    return traffic;
+  }
+
   /** Takes the core's hint, on the core thread. */
   public void onLeaderChanged(@Nullable LeaderHint leader) {
     topology.setOwnLeader(leader);
@@ -98,7 +104,7 @@ public final class Gossip implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
-    new WatermarkFetch(topology, connector).start(coreLoop, timeout, onFetched);
+    new WatermarkFetch(topology, connector, traffic).start(coreLoop, timeout, onFetched);
   }
 
   /**
@@ -118,7 +124,7 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   private void openLink(Channel channel) {
-    GossipHandler.attach(channel, this::onMessage);
+    GossipHandler.attach(channel, traffic, this::onMessage);
     flood.addLink(channel);
   }
 

@@ -21,10 +21,12 @@ final class GossipHandler extends SimpleChannelInboundHandler<ByteBuf> {
     this.receiver = receiver;
   }
 
-  static void attach(Channel channel, BiConsumer<Channel, GossipMessage> receiver) {
+  static void attach(
+      Channel channel, GossipTraffic traffic, BiConsumer<Channel, GossipMessage> receiver) {
     channel
         .pipeline()
-        .addLast(new ReadTimeoutHandler(READ_TIMEOUT_SECONDS), new GossipHandler(receiver));
+        .addLast(
+            new ReadTimeoutHandler(READ_TIMEOUT_SECONDS), traffic, new GossipHandler(receiver));
   }
 
   /**

@@ -24,13 +24,15 @@ import java.util.function.Consumer;
 final class WatermarkFetch {
   private final Topology topology;
   private final PeerConnector connector;
+  private final GossipTraffic traffic;
   private final GroupId group;
   private final WatermarkTable answers = new WatermarkTable();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-  WatermarkFetch(Topology topology, PeerConnector connector) {
+  WatermarkFetch(Topology topology, PeerConnector connector, GossipTraffic traffic) {
     this.topology = topology;
     this.connector = connector;
+    this.traffic = traffic;
     this.group = topology.getOwnGroup();
   }
 
@@ -63,7 +65,7 @@ final class WatermarkFetch {
   private CompletableFuture<Boolean> request(Channel channel) {
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
     channel.closeFuture().addListener(_ -> closed.complete(true));
-    GossipHandler.attach(channel, this::onAnswer);
+    GossipHandler.attach(channel, traffic, this::onAnswer);
     GossipHandler.send(channel, new WatermarkRequest(group));
     completion.thenRun(channel::close);
     return closed;

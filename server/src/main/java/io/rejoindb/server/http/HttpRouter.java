@@ -95,7 +95,8 @@ final class HttpRouter {
               () ->
                   HttpResult.ofJson(
                       Digests.requestDigest(node.findRecordService(), call.findIndex())));
-      case Endpoints.METRICS -> Metrics.format(inspector.getStatus(), metricSources);
+      case Endpoints.METRICS ->
+          Metrics.format(inspector.getStatus(), node.getConnector(), metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
       case Endpoints.READY_PROBE -> probes.checkReady();
       case Endpoints.SAFE_TO_STOP_PROBE -> probes.checkSafeToStop();

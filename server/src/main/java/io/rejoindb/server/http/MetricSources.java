@@ -1,6 +1,7 @@
 package io.rejoindb.server.http;
 
 import io.rejoindb.server.frontend.FrontendMetrics;
+import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
 import java.util.Optional;
@@ -10,6 +11,14 @@ public interface MetricSources {
   Optional<StorageMetrics> findStorageMetrics();
 
   default Optional<FrontendMetrics> findFrontendMetrics() {
+    return Optional.empty();
+  }
+
+  default Optional<Integer> findClientConnectionCount() {
+    return Optional.empty();
+  }
+
+  default Optional<GossipTraffic> findGossipTraffic() {
     return Optional.empty();
   }
 

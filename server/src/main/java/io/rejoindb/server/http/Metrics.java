@@ -14,6 +14,9 @@ import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.frontend.FrontendCounter;
 import io.rejoindb.server.frontend.FrontendMetrics;
+import io.rejoindb.server.gossip.GossipTraffic;
+import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
 import java.util.Locale;
@@ -27,7 +30,7 @@ final class Metrics {
 
   private Metrics() {}
 
-  static HttpResult format(ProcessStatus status, MetricSources sources) {
+  static HttpResult format(ProcessStatus status, PeerTransport transport, MetricSources sources) {
     Metrics metrics = new Metrics();
     Labels labels = Labels.of("member", status.name().value());
     for (ProcessStatus.State state : ProcessStatus.State.values()) {
@@ -43,6 +46,14 @@ final class Metrics {
     sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
     sources.findFrontendMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
     sources.findTransferProgress().ifPresent(transfer -> metrics.addTransfer(labels, transfer));
+    sources.findGossipTraffic().ifPresent(traffic -> metrics.addGossip(labels, traffic));
+    for (Purpose purpose : Purpose.values()) {
+      metrics.addConnections(
+          labels, purpose.name().toLowerCase(Locale.ROOT), transport.getConnectionCount(purpose));
+    }
+    sources
+        .findClientConnectionCount()
+        .ifPresent(count -> metrics.addConnections(labels, "client", count));
     return metrics.samples.createResult();
   }
 
@@ -146,6 +157,28 @@ final class Metrics {
         "Time from a write's arrival to its reply.",
         labels,
         frontend.getWriteLatency());
+  }
+
+  private void addGossip(Labels labels, GossipTraffic traffic) {
+    samples.addCounter(
+        "gossip_sent_messages", "Gossip messages sent.", labels, traffic.getSentMessageCount());
+    samples.addCounter(
+        "gossip_sent_bytes", "Gossip payload sent.", labels, traffic.getSentByteCount());
+    samples.addCounter(
+        "gossip_received_messages",
+        "Gossip messages received.",
+        labels,
+        traffic.getReceivedMessageCount());
+    samples.addCounter(
+        "gossip_received_bytes",
+        "Gossip payload received.",
+        labels,
+        traffic.getReceivedByteCount());
+  }
+
+  private void addConnections(Labels labels, String purpose, int connectionCount) {
+    samples.addGauge(
+        "connections", "Open connections.", labels.add("purpose", purpose), connectionCount);
   }
 
   private void addTransfer(Labels labels, TransferProgress transfer) {

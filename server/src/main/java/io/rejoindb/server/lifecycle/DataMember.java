@@ -24,6 +24,7 @@ import io.rejoindb.server.core.CoreObserver;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.Gossip;
+import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.GroupView;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -142,6 +143,16 @@ final class DataMember implements Member {
   @Override
   public Optional<FrontendMetrics> findFrontendMetrics() {
     return Optional.of(frontend.getMetrics());
+  }
+
+  @Override
+  public Optional<Integer> findClientConnectionCount() {
+    return Optional.of(frontend.getConnectionCount());
+  }
+
+  @Override
+  public Optional<GossipTraffic> findGossipTraffic() {
+    return Optional.of(gossip.getTraffic());
   }
 
   @Override

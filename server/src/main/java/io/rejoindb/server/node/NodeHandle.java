@@ -8,7 +8,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.server.transport.PeerConnector;
+import io.rejoindb.server.transport.PeerTransport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,7 +36,7 @@ public interface NodeHandle {
   /** Returns the event loop of the cores and of all peer connections. */
   EventLoop getEventLoop();
 
-  PeerConnector getConnector();
+  PeerTransport getConnector();
 
   NodeState getState();
 

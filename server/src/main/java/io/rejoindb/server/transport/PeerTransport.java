@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ public final class PeerTransport implements PeerConnector {
   private final HostResolver resolver = new HostResolver();
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
+  private final AtomicIntegerArray connectionCounts =
+      new AtomicIntegerArray(Purpose.values().length);
 
   public PeerTransport(
       EventLoop eventLoop,
@@ -60,6 +63,11 @@ public final class PeerTransport implements PeerConnector {
 
   public ProcessInfo getSelf() {
     return credentials.getSelf();
+  }
+
+  /** Returns the number of open, authenticated connections for {@code purpose}. */
+  public int getConnectionCount(Purpose purpose) {
+    return connectionCounts.get(purpose.ordinal());
   }
 
   /** Returns the listener for the peer port, not yet bound. */
@@ -179,5 +187,11 @@ public final class PeerTransport implements PeerConnector {
     Future<?> timeout =
         eventLoop.schedule(() -> channel.close(), handshakeTimeout.toNanos(), TimeUnit.NANOSECONDS);
     handshake.getCompletion().whenComplete((_, _) -> timeout.cancel(false));
+    handshake.getCompletion().thenAccept(result -> countConnection(channel, result.purpose()));
+  }
+
+  private void countConnection(Channel channel, Purpose purpose) {
+    connectionCounts.incrementAndGet(purpose.ordinal());
+    channel.closeFuture().addListener(_ -> connectionCounts.decrementAndGet(purpose.ordinal()));
   }
 }
