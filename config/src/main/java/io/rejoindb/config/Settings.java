@@ -105,7 +105,8 @@ public final class Settings {
       registerTiming(
           "hedge_delay",
           Timing.DEFAULT.hedgeDelay(),
-          "How long a leader waits for the quickest quorum before it asks every voter.");
+          "The least wait for the quickest quorum before a leader asks another voter. It adapts to"
+              + " slower followers.");
   static final Setting<Duration> STORAGE_TIMEOUT =
       registerTiming(
           "storage_timeout",

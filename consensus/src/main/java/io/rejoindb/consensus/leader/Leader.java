@@ -106,7 +106,6 @@ final class Leader {
       return false;
     }
     replicator.review();
-    reads.review();
     handover.review();
     String handoverReason = findHandoverReason();
     if (handoverReason != null && handover.isRetryDue()) {

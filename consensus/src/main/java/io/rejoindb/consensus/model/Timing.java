@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param heartbeatInterval how often a leader contacts each follower
  * @param electionTimeout the silence after which a peer counts as unresponsive. Elections start
  *     after up to a third more.
- * @param hedgeDelay how long a leader waits for the quickest quorum before it asks every voter
+ * @param hedgeDelay the least time that a leader waits for the quickest quorum before it asks
+ *     another voter. It waits longer if its followers usually take longer.
  * @param storageTimeout how long a write may take before the volume counts as stalled
  * @param witnessDelay how long a recovery waits for all data members before it relies on a witness
  * @param absenceTimeout how long a silent member keeps its role
@@ -26,7 +27,7 @@ public record Timing(
       new Timing(
           Duration.ofMillis(50).toNanos(),
           Duration.ofMillis(300).toNanos(),
-          Duration.ofMillis(4).toNanos(),
+          Duration.ofMillis(1).toNanos(),
           Duration.ofSeconds(2).toNanos(),
           Duration.ofSeconds(3).toNanos(),
           Duration.ofMinutes(5).toNanos(),

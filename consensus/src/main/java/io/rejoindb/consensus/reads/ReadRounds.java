@@ -4,22 +4,28 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.replication.MajorityLatency;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.ReplicaContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Batched ReadIndex. The reads of one pass share a round, and are confirmed once a quorum has
- * answered a message of that round or a later one, which was necessarily sent after they arrived. A
- * round goes to the quickest quorum first, and to every voter if that is slow.
+ * Batched ReadIndex. A read joins the next round that starts, and is confirmed once a quorum has
+ * answered a message of that round or a later one, which was necessarily sent after it arrived. A
+ * round goes to the quickest quorum first, and to one more voter after each hedge delay.
  */
 public final class ReadRounds {
-  private record PendingRead(
-      long round, long requestTime, LogIndex readIndex, ReadCallback callback) {}
+  /** The hedge delay in majority latencies. The last voter of a quorum is slower than that. */
+  private static final int HEDGE_FACTOR = 3;
+
+  private record PendingRead(LogIndex readIndex, ReadCallback callback) {}
+
+  private record PendingRound(long round, long startTime, List<PendingRead> reads) {}
 
   private static final Comparator<Progress> QUICKEST_FIRST =
       Comparator.comparing(Progress::isWitness)
@@ -27,63 +33,95 @@ public final class ReadRounds {
 
   private final ReplicaContext context;
   private final ProgressTable followers;
-  private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+  private final MajorityLatency majorityLatency;
+  private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
+  private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
-  private long hedgedRound;
 
   public ReadRounds(ReplicaContext context, ProgressTable followers) {
     this.context = context;
     this.followers = followers;
+    this.majorityLatency =
+        new MajorityLatency(context.timing.hedgeDelay(), context.timing.heartbeatInterval());
   }
 
   public void add(LogIndex readIndex, ReadCallback callback) {
-    pendingReads.addLast(
-        new PendingRead(startedRound + 1, context.timers.now(), readIndex, callback));
+    waitingReads.add(new PendingRead(readIndex, callback));
   }
 
   public void flush() {
-    if (pendingReads.isEmpty()) {
+    if (pendingRounds.isEmpty() && waitingReads.isEmpty()) {
       return;
     }
-    long confirmedRound =
-        Quorum.findAgreedValue(followers.getMembership(), this::getConfirmedRound);
-    while (!pendingReads.isEmpty() && pendingReads.getFirst().round() <= confirmedRound) {
-      PendingRead read = pendingReads.removeFirst();
-      read.callback().onConfirmed(read.readIndex());
+    confirmRounds();
+    if (!waitingReads.isEmpty() && isNextRoundDue()) {
+      pendingRounds.addLast(new PendingRound(++startedRound, context.timers.now(), waitingReads));
+      waitingReads = new ArrayList<>();
+      requestLatestRound(0);
     }
-    if (!pendingReads.isEmpty() && pendingReads.getLast().round() > startedRound) {
-      startRound();
-    }
-    if (!pendingReads.isEmpty()
-        && hedgedRound < startedRound
-        && context.timers.isPassDue(
-            pendingReads.getFirst().requestTime() + context.timing.hedgeDelay())) {
-      hedgedRound = startedRound;
-      followers.getAll().stream()
-          .filter(Progress::isAlive)
-          .forEach(progress -> progress.requestReadRound(hedgedRound));
-    }
-  }
-
-  /** Repeats the last round for voters that have connected or come back since it was hedged. */
-  public void review() {
-    if (!pendingReads.isEmpty() && hedgedRound == startedRound) {
-      followers.getAll().forEach(progress -> progress.requestReadRound(hedgedRound));
+    majorityLatency.recordProgress(
+        startedRound,
+        Quorum.findDataMajorityValue(followers.getMembership(), this::getConfirmedRound),
+        context.timers.now());
+    if (!pendingRounds.isEmpty()) {
+      hedgeRound(pendingRounds.getFirst());
     }
   }
 
   public void rejectAll() {
-    while (!pendingReads.isEmpty()) {
-      pendingReads.removeFirst().callback().onRejected();
+    while (!pendingRounds.isEmpty()) {
+      pendingRounds.removeFirst().reads().forEach(read -> read.callback().onRejected());
+    }
+    while (!waitingReads.isEmpty()) {
+      waitingReads.removeLast().callback().onRejected();
     }
   }
 
-  private void startRound() {
-    startedRound++;
+  private void confirmRounds() {
+    long confirmedRound =
+        Quorum.findAgreedValue(followers.getMembership(), this::getConfirmedRound);
+    while (!pendingRounds.isEmpty() && pendingRounds.getFirst().round() <= confirmedRound) {
+      for (PendingRead read : pendingRounds.removeFirst().reads()) {
+        read.callback().onConfirmed(read.readIndex());
+      }
+    }
+  }
+
+  /**
+   * Rounds overlap freely while they take less than the least hedge delay. On a slower network the
+   * reads of nearly a round trip share one, which bounds the packets of a group.
+   */
+  private boolean isNextRoundDue() {
+    return pendingRounds.isEmpty()
+        || context.timers.now() - pendingRounds.getLast().startTime()
+            >= majorityLatency.getLatency() - context.timing.hedgeDelay();
+  }
+
+  private void hedgeRound(PendingRound oldest) {
+    long delay = Math.max(context.timing.hedgeDelay(), HEDGE_FACTOR * majorityLatency.getLatency());
+    long hedgeCount = (context.timers.now() - oldest.startTime()) / delay;
+    if (hedgeCount > 0) {
+      requestLatestRound(hedgeCount);
+    }
+    if (hedgeCount < followers.getAll().size()) {
+      context.timers.schedulePass(oldest.startTime() + (hedgeCount + 1) * delay);
+    }
+  }
+
+  /** Asks a quorum and {@code extraCount} more voters; every live process if there are too few. */
+  private void requestLatestRound(long extraCount) {
     List<Progress> voters = followers.listResponsiveVoters();
-    voters.sort(QUICKEST_FIRST);
-    int otherVoterCount = Math.min(voters.size(), Quorum.getSize(followers.getMembership()) - 1);
-    voters.subList(0, otherVoterCount).forEach(voter -> voter.requestReadRound(startedRound));
+    long otherVoterCount = Quorum.getSize(followers.getMembership()) - 1 + extraCount;
+    if (otherVoterCount <= voters.size()) {
+      voters.sort(QUICKEST_FIRST);
+      for (int i = 0; i < otherVoterCount; i++) {
+        voters.get(i).requestReadRound(startedRound);
+      }
+    } else {
+      followers.getAll().stream()
+          .filter(Progress::isAlive)
+          .forEach(progress -> progress.requestReadRound(startedRound));
+    }
   }
 
   private long getConfirmedRound(Seat seat) {

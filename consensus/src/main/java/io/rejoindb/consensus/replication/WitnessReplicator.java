@@ -18,6 +18,7 @@ public final class WitnessReplicator {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final ProgressTable followers;
+  private final MajorityLatency majorityLatency;
   private LogIndex promptlySentIndex = LogIndex.ZERO;
   private LogIndex awaitedIndex = LogIndex.ZERO;
   private long awaitedSinceTime;
@@ -26,6 +27,8 @@ public final class WitnessReplicator {
     this.context = context;
     this.log = log;
     this.followers = followers;
+    this.majorityLatency =
+        new MajorityLatency(context.timing.hedgeDelay(), context.timing.heartbeatInterval());
   }
 
   public void flush() {
@@ -33,6 +36,8 @@ public final class WitnessReplicator {
     LogIndex heldIndex =
         log.getCommitIndex()
             .max(new LogIndex(Quorum.findDataMajorityValue(membership, followers::getMatchValue)));
+    majorityLatency.recordProgress(
+        log.getLastIndex().value(), heldIndex.value(), context.timers.now());
     boolean urgent =
         heldIndex.isAfter(log.getCommitIndex().max(promptlySentIndex))
             && isCommitOverdue(membership, heldIndex);
@@ -51,6 +56,8 @@ public final class WitnessReplicator {
       awaitedIndex = heldIndex;
       awaitedSinceTime = context.timers.now();
     }
+    // The witness needs about as long as the majority did, so asking it earlier gains little.
+    long hedgeDelay = Math.max(context.timing.hedgeDelay(), majorityLatency.getLatency());
     // The data voters cannot commit it soon if too few have even the last entry that needed a
     // witness.
     return !Quorum.isReached(
@@ -59,7 +66,7 @@ public final class WitnessReplicator {
                 !seat.isWitness()
                     && followers.isResponsive(seat)
                     && followers.getMatchValue(seat) >= promptlySentIndex.value())
-        || context.timers.isPassDue(awaitedSinceTime + context.timing.hedgeDelay());
+        || context.timers.isPassDue(awaitedSinceTime + hedgeDelay);
   }
 
   private void sendUpdate(Progress witness, LogPosition held) {

@@ -67,8 +67,13 @@ public final class Timers {
     if (now >= deadline) {
       return true;
     }
-    passDeadline = Math.min(passDeadline, deadline);
+    schedulePass(deadline);
     return false;
+  }
+
+  /** Has the next pass run by {@code deadline}. */
+  public void schedulePass(long deadline) {
+    passDeadline = Math.min(passDeadline, deadline);
   }
 
   public boolean isReviewDue() {

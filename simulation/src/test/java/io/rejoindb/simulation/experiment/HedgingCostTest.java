@@ -1,0 +1,89 @@
+package io.rejoindb.simulation.experiment;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.Cluster;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.network.LinkQuality;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A group of five and a witness, led by A, at about 150 writes/s and 625 reads/s. */
+class HedgingCostTest {
+  private static final long READ_INTERVAL = SECOND / 625;
+  private static final int READS_PER_WRITE = 4;
+  private static final int READ_COUNT = 2_000;
+
+  private final HealthyGroup healthy = HealthyGroup.create(0, 1, Timing.DEFAULT, MILLISECOND);
+  private final Cluster cluster = healthy.group().cluster();
+  private final EventLoop loop = healthy.group().environment().loop();
+  private final CoreHost leader = cluster.listServingCores().getFirst();
+
+  @Test
+  void slowNetworkCausesNoHedgingAndFewerReadRounds() {
+    cluster.getNetwork().setQuality(new LinkQuality(6 * MILLISECOND, 0, 0, 0, 0));
+    runLoad();
+    List<Message> sent = new ArrayList<>();
+    cluster.getNetwork().addDropFilter((_, _, message) -> !sent.add(message));
+
+    runLoad();
+
+    long heartbeatCount = READ_COUNT * READ_INTERVAL / Timing.DEFAULT.heartbeatInterval();
+    assertThat(sent)
+        .filteredOn(Message.WitnessUpdate.class::isInstance)
+        .hasSizeLessThan((int) (2 * heartbeatCount));
+    // A round for each read would take three empty appends.
+    assertThat(sent)
+        .filteredOn(
+            message -> message instanceof Message.Append append && append.entries().isEmpty())
+        .hasSizeLessThan(READ_COUNT);
+  }
+
+  @Test
+  void witnessReplacesSilentFollowersLongBeforeHeartbeat() {
+    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
+    runLoad();
+    cluster.getNetwork().addDropFilter((sender, _, _) -> "BC".contains(sender.name().value()));
+
+    // Within the election timeout, so that B and C still count as responsive.
+    for (int i = 0; i < 20; i++) {
+      ClientRequest read = submitRead();
+      ClientRequest write = submitWrite();
+      loop.runFor(8 * MILLISECOND);
+
+      assertThat(read.getOutcome()).isEqualTo(ClientRequest.Outcome.READ_CONFIRMED);
+      assertThat(write.getOutcome()).isEqualTo(ClientRequest.Outcome.WRITE_ACKNOWLEDGED);
+    }
+  }
+
+  private void runLoad() {
+    List<ClientRequest> reads = new ArrayList<>();
+    for (int i = 0; i < READ_COUNT; i++) {
+      reads.add(submitRead());
+      if (i % READS_PER_WRITE == 0) {
+        submitWrite();
+      }
+      loop.runFor(READ_INTERVAL);
+    }
+    loop.runFor(30 * MILLISECOND);
+    assertThat(reads)
+        .extracting(ClientRequest::getOutcome)
+        .containsOnly(ClientRequest.Outcome.READ_CONFIRMED);
+  }
+
+  private ClientRequest submitRead() {
+    return cluster.submitRead(leader, requireNonNull(leader.getSession()));
+  }
+
+  private ClientRequest submitWrite() {
+    return cluster.submitWrite(leader, requireNonNull(leader.getSession()), 0);
+  }
+}
