@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 
 /** A large request that one thread repeats without pause while small requests are timed. */
 record BulkTraffic(String name, Runnable request) {
@@ -31,14 +32,19 @@ record BulkTraffic(String name, Runnable request) {
         createRead(client, 8));
   }
 
-  /** Returns the result of {@code measurement}, taken while the request repeats. */
-  <T> T runDuring(Supplier<T> measurement) {
+  /**
+   * Returns the result of {@code measurement}, taken while the request repeats, and records the
+   * request's own durations in {@code requestNanos}.
+   */
+  <T> T runDuring(Supplier<T> measurement, Histogram requestNanos) {
     request.run();
     var stopped = new AtomicBoolean();
     var loop =
         CompletableFuture.runAsync(() -> {
           while (!stopped.get()) {
+            long startNanos = System.nanoTime();
             request.run();
+            requestNanos.recordValue(System.nanoTime() - startNanos);
           }
         });
     try {

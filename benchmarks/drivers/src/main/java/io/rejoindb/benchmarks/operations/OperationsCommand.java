@@ -100,13 +100,14 @@ public final class OperationsCommand implements Callable<Integer> {
         TimedOperation.createAll(client, jedis, "{small}", createValue(FILLER_BYTES), 0).stream()
             .filter(operation -> List.of("SET", "GET").contains(operation.name()))
             .toList();
-    printHeader("Value bytes | Beside");
+    printHeader("Beside | Its own p50 / p99 ms");
     for (BulkTraffic traffic : BulkTraffic.createAll(client, "{pages}:row:")) {
       for (TimedOperation operation : operations) {
-        String times = traffic.runDuring(() -> timeOperation(operation));
+        var bulkNanos = new Histogram(2);
+        String times = traffic.runDuring(() -> timeOperation(operation), bulkNanos);
         System.out.println(
-            "| %s | %d | %s | %s |"
-                .formatted(operation.name(), FILLER_BYTES, traffic.name(), times));
+            "| %s | %s | %s | %s |"
+                .formatted(operation.name(), traffic.name(), formatPercentiles(bulkNanos), times));
       }
     }
   }
