@@ -83,7 +83,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the number of I/O threads, each with its own connections. Default: 1; 2 from 8 cores. */
+  /**
+   * Sets the number of I/O threads, each with its own connections. Up to as many again start for
+   * large messages. Default: 1; 2 from 8 cores.
+   */
   public ClientBuilder ioThreadCount(int ioThreadCount) {
     this.ioThreadCount = checkPositive("ioThreadCount", ioThreadCount);
     return this;

@@ -20,12 +20,14 @@ public final class Command<T> {
     AT_MOST_ONCE_WRITE
   }
 
+  private static final int LARGE_REQUEST_BYTES = 64 << 10;
+
   final byte[][] arguments;
   final Kind kind;
   final Function<Reply, T> decoder;
   final byte @Nullable [] token;
   final @Nullable Duration timeout;
-  final boolean hasLargeReply;
+  private final boolean hasLargeReply;
 
   private Command(
       byte[][] arguments,
@@ -91,13 +93,22 @@ public final class Command<T> {
     return new Command<>(arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply);
   }
 
-  /** Returns a copy that uses the connection for large messages, where it delays no small ones. */
+  /** Returns a copy that uses an I/O thread for large messages, where it delays no small ones. */
   public Command<T> withLargeReply() {
     return new Command<>(arguments, kind, decoder, token, timeout, true);
   }
 
   byte[] getKey() {
     return arguments[1];
+  }
+
+  /** Returns whether the request or its expected reply is large. */
+  boolean isLarge() {
+    long requestBytes = 0;
+    for (byte[] argument : arguments) {
+      requestBytes += argument.length;
+    }
+    return hasLargeReply || requestBytes >= LARGE_REQUEST_BYTES;
   }
 
   int computeSlot() {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe client of one cluster. It sends each command to the leader of the key's group, and
@@ -20,12 +19,19 @@ public final class RejoinClient implements AutoCloseable {
   private final ClientSettings settings;
   private final ClusterIdentity identity;
   private final IoResources resources;
+  private final int ioThreadCount;
+
+  /**
+   * {@code ioThreadCount} dispatchers for small calls, then as many for large ones. Allocating and
+   * copying a large value takes milliseconds, for which its thread serves no other call.
+   */
   private final List<Dispatcher> dispatchers;
 
   RejoinClient(ClientSettings settings, ClusterIdentity identity, int ioThreadCount) {
     this.settings = settings;
     this.identity = identity;
-    this.resources = new IoResources(ioThreadCount);
+    this.ioThreadCount = ioThreadCount;
+    this.resources = new IoResources(2 * ioThreadCount);
     this.dispatchers =
         resources.getEventLoops().stream()
             .map(eventLoop ->
@@ -81,8 +87,9 @@ public final class RejoinClient implements AutoCloseable {
   public <T> void submit(Command<T> command, Callback<? super T> callback) {
     long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
     Call<T> call = new Call<>(command, callback, System.nanoTime() + timeoutNanos);
-    Dispatcher current = findCurrentDispatcher();
-    (current != null ? current : dispatchers.get(call.slot % dispatchers.size())).submit(call);
+    int currentIndex = findCurrentDispatcherIndex();
+    int index = (currentIndex >= 0 ? currentIndex : call.slot) % ioThreadCount;
+    dispatchers.get(command.isLarge() ? ioThreadCount + index : index).submit(call);
   }
 
   /**
@@ -115,17 +122,18 @@ public final class RejoinClient implements AutoCloseable {
     resources.close();
   }
 
-  private @Nullable Dispatcher findCurrentDispatcher() {
-    for (Dispatcher dispatcher : dispatchers) {
-      if (dispatcher.isCurrentThread()) {
-        return dispatcher;
+  /** Returns -1 unless this is an I/O thread. */
+  private int findCurrentDispatcherIndex() {
+    for (int index = 0; index < dispatchers.size(); index++) {
+      if (dispatchers.get(index).isCurrentThread()) {
+        return index;
       }
     }
-    return null;
+    return -1;
   }
 
   private void checkNotOnIoThread(String methodName) {
-    if (findCurrentDispatcher() != null) {
+    if (findCurrentDispatcherIndex() >= 0) {
       throw new IllegalStateException(methodName + "() would deadlock on the client's I/O thread");
     }
   }

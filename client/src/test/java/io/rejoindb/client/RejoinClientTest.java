@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -70,6 +71,27 @@ class RejoinClientTest {
 
     assertThat(results).allMatch(result -> result.join() == 1);
     assertThat(first.dataRequests.stream().map(request -> request.get(2)).distinct()).hasSize(2000);
+  }
+
+  @Test
+  void smallCallsCompleteWhileTheThreadOfALargeOneIsBusy() {
+    CompletableFuture<Long> resultSeenByLargeCall = new CompletableFuture<>();
+    client.submit(
+        READ.withLargeReply(),
+        new Callback<Long>() {
+          @Override
+          public void onSuccess(Long version) {
+            resultSeenByLargeCall.complete(
+                client.submit(READ).completeOnTimeout(0L, 30, TimeUnit.SECONDS).join());
+          }
+
+          @Override
+          public void onFailure(RejoinException failure) {
+            resultSeenByLargeCall.completeExceptionally(failure);
+          }
+        });
+
+    assertThat(resultSeenByLargeCall.join()).isOne();
   }
 
   @Test
