@@ -62,6 +62,11 @@ final class ConnectionWrites {
       connectionExecutor.execute(() -> completePart(part, result));
     }
 
+    @Override
+    public Object getConnection() {
+      return ConnectionWrites.this;
+    }
+
     private void completePart(List<Request> part, WriteResult result) {
       result.completeRequests(part);
       for (Request request : part) {

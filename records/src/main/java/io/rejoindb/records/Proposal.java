@@ -14,6 +14,9 @@ final class Proposal implements ProposalCallback {
   private final List<Part> parts = new ArrayList<>();
   private volatile @Nullable LogIndex committedIndex;
 
+  /** Whether the entry stages a chunk. Only the executor's thread uses it. */
+  boolean hasChunk;
+
   private record Part(WriteJob.Listener listener, List<Request> requests) {}
 
   Proposal(Runnable onCommit, Runnable onFailure) {

@@ -3,9 +3,11 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
+import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +34,20 @@ public final class Request {
   private final byte[][] arguments;
   private final int slot;
   private final long sizeBytes;
+  private final List<byte[]> largeValues;
 
   /** Written by the thread that executes the request, before it hands the request back. */
   private @Nullable Reply reply;
 
   private @Nullable Outcome outcome;
 
-  private Request(Command command, byte[][] arguments, int slot, long sizeBytes) {
+  private Request(
+      Command command, byte[][] arguments, int slot, long sizeBytes, List<byte[]> largeValues) {
     this.command = command;
     this.arguments = arguments;
     this.slot = slot;
     this.sizeBytes = sizeBytes;
+    this.largeValues = largeValues;
   }
 
   /**
@@ -52,7 +57,10 @@ public final class Request {
    * @param slot the slot of all its keys, or {@link #NO_SLOT}
    */
   public static Request of(Command command, byte[][] arguments, int slot) {
-    return new Request(command, arguments, slot, computeSize(arguments));
+    long sizeBytes = computeSize(arguments);
+    List<byte[]> largeValues =
+        ChunkedValue.isLarge(sizeBytes) ? command.listLargeValues(arguments) : List.of();
+    return new Request(command, arguments, slot, sizeBytes, largeValues);
   }
 
   /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
@@ -74,7 +82,9 @@ public final class Request {
   public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
     int slot = queued.isEmpty() ? NO_SLOT : queued.getFirst().slot;
     long sizeBytes = REQUEST_OVERHEAD_BYTES;
+    List<byte[]> largeValues = new ArrayList<>();
     for (Request request : queued) {
+      largeValues.addAll(request.largeValues);
       slot = request.slot == slot ? slot : NO_SLOT;
       sizeBytes += request.sizeBytes;
     }
@@ -83,7 +93,7 @@ public final class Request {
             watchSet != null && watchSet.hasChanged(keyspace)
                 ? Reply.NULL_ARRAY
                 : Reply.array(queued.stream().map(each -> each.run(keyspace)).toList()));
-    return new Request(command, new byte[0][], slot, sizeBytes);
+    return new Request(command, new byte[0][], slot, sizeBytes, largeValues);
   }
 
   public int getSlot() {
@@ -117,6 +127,11 @@ public final class Request {
   byte @Nullable [] findFirstKey() {
     int index = command.getKeyPositions().first();
     return index == 0 ? null : arguments[index];
+  }
+
+  /** Returns the arguments to stage before the request is executed. */
+  List<byte[]> getLargeValues() {
+    return largeValues;
   }
 
   boolean isScan() {

@@ -2,11 +2,13 @@ package io.rejoindb.records;
 
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.ChunkWriter;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.StoreLease;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It runs each request against the store and the effects of all earlier ones, committed or not.
  * That is safe because a reply is released only when its entry commits, and because no entry of a
  * session is applied unless all earlier ones are.
+ *
+ * <p>A request with a large value is deferred, together with the later ones of its connection. Its
+ * value is staged at one chunk per entry, and it is executed in the entry of the last chunk.
  */
 final class WriteExecutor {
   /** Keeps most payloads below 256 KiB, well short of what G1 treats as a humongous object. */
@@ -29,6 +34,9 @@ final class WriteExecutor {
   private static final int MAX_UNCOMMITTED_COUNT = 16;
 
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  /** The most chunks that a small request finds ahead of it in the log and at the store. */
+  static final int MAX_UNAPPLIED_CHUNK_COUNT = 2;
 
   /** With less than this queued, the executor would get to a request before a worker does. */
   private static final long PREFETCH_BACKLOG_BYTES = 16 << 10;
@@ -52,9 +60,13 @@ final class WriteExecutor {
   // Only the executor's thread uses the fields below.
   private final RowOverlay overlay;
   private final ArrayDeque<Proposal> unappliedProposals = new ArrayDeque<>();
+  private final DeferredWrites deferredWrites;
+
+  /** Jobs that have left {@link #queue}, and run before it. The first may be running. */
+  private final Deque<WriteJob> startedJobs = new ArrayDeque<>();
+
   private @Nullable Proposal openProposal;
-  private @Nullable WriteJob currentJob;
-  private int nextRequestIndex;
+  private int unappliedChunkCount;
   private long lastEntryMillis = getMonotonicMillis();
 
   WriteExecutor(
@@ -71,6 +83,7 @@ final class WriteExecutor {
     this.failureHandler = failureHandler;
     prefetcher = new Prefetcher(store, workers);
     queue = new WriteQueue(options);
+    deferredWrites = new DeferredWrites(options);
     overlay = new RowOverlay(store.getLatestRows());
     thread = Thread.ofPlatform().name("write-executor").daemon().unstarted(this::run);
   }
@@ -116,16 +129,20 @@ final class WriteExecutor {
   }
 
   private void serve(KeyspaceWriter keyspace) {
+    keyspace.getChunks().endStaging();
+    if (overlay.getOpenBytes() > 0) {
+      proposeEntry(keyspace, false);
+    }
     while (!isStopped) {
-      long overdueNanos = queue.refuseOverdueJobs();
+      long overdueNanos = Math.min(queue.refuseOverdueJobs(), deferredWrites.refuseOverdueJobs());
       long expiryMillis =
           keyspace.getMillisUntilNextExpiry(options.clock().millis()) + EXPIRY_DELAY_MILLIS;
-      boolean hasWork = currentJob != null || !queue.isEmpty() || expiryMillis <= 0;
+      boolean hasWork = !startedJobs.isEmpty() || !queue.isEmpty() || expiryMillis <= 0;
       // Set before capacity is checked, so that a commit in between still ends the wait.
-      isWaitingForCapacity = hasWork;
+      isWaitingForCapacity = hasWork || !deferredWrites.isEmpty();
       releaseAppliedEntries();
-      if (!hasWork) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(expiryMillis));
+      if (!hasWork && !canStageChunk()) {
+        LockSupport.parkNanos(Math.min(overdueNanos, TimeUnit.MILLISECONDS.toNanos(expiryMillis)));
       } else if (uncommittedCount.get() >= MAX_UNCOMMITTED_COUNT
           || overlay.getSealedBytes() >= MAX_UNAPPLIED_BYTES) {
         LockSupport.parkNanos(overdueNanos);
@@ -143,7 +160,7 @@ final class WriteExecutor {
       if (index == null || index.isAfter(appliedIndex)) {
         return;
       }
-      unappliedProposals.remove();
+      unappliedChunkCount -= unappliedProposals.remove().hasChunk ? 1 : 0;
       overlay.releaseOldestEntry();
     }
   }
@@ -154,7 +171,11 @@ final class WriteExecutor {
     long nowMillis = getMonotonicMillis();
     keyspace.beginEntry(options.clock().millis(), nowMillis - lastEntryMillis);
     lastEntryMillis = nowMillis;
-    executeJobs(keyspace, proposal);
+    boolean isFull = executeJobs(keyspace, proposal);
+    // With a backlog of small requests, entries are slow to commit and the limit would starve it.
+    if (canStageChunk() || (isFull && !deferredWrites.isEmpty())) {
+      stageChunk(keyspace, proposal);
+    }
     if (isExpiryDue) {
       keyspace.deleteExpiredRecords();
     }
@@ -167,29 +188,74 @@ final class WriteExecutor {
     }
   }
 
-  /** Runs queued requests until there are none or the entry is full. */
-  private void executeJobs(KeyspaceWriter keyspace, Proposal proposal) {
+  /** Runs queued requests until there are none, and returns true if the entry filled up first. */
+  private boolean executeJobs(KeyspaceWriter keyspace, Proposal proposal) {
     // A request's own size and what it reads count too, so that every entry is bounded in time.
     long workBytes = 0;
     while (workBytes < MAX_WORK_BYTES_PER_ENTRY) {
-      WriteJob job = currentJob != null ? currentJob : queue.pollJob();
+      WriteJob job = peekNextJob();
       if (job == null) {
-        return;
+        return false;
       }
-      currentJob = job;
       List<Request> requests = job.requests();
-      int endIndex = nextRequestIndex;
-      while (endIndex < requests.size() && workBytes < MAX_WORK_BYTES_PER_ENTRY) {
-        Request request = requests.get(endIndex++);
+      if (deferredWrites.hasPredecessor(job)
+          || (!requests.isEmpty() && needsStaging(requests, 0))) {
+        deferredWrites.addJob(startedJobs.remove());
+        continue;
+      }
+      int count = 0;
+      while (count < requests.size()
+          && workBytes < MAX_WORK_BYTES_PER_ENTRY
+          && !needsStaging(requests, count)) {
+        Request request = requests.get(count++);
         long startBytes = overlay.getOpenBytes();
         request.execute(keyspace);
         workBytes +=
             request.getSizeBytes() + keyspace.getReadBytes() + overlay.getOpenBytes() - startBytes;
       }
-      proposal.addRequests(job.listener(), requests.subList(nextRequestIndex, endIndex));
-      boolean isJobDone = endIndex == requests.size();
-      currentJob = isJobDone ? null : job;
-      nextRequestIndex = isJobDone ? 0 : endIndex;
+      moveToProposal(count, proposal);
+    }
+    return true;
+  }
+
+  private @Nullable WriteJob peekNextJob() {
+    WriteJob job = startedJobs.isEmpty() ? queue.pollJob() : null;
+    if (job != null) {
+      startedJobs.add(job);
+    }
+    return startedJobs.peek();
+  }
+
+  private static boolean needsStaging(List<Request> requests, int index) {
+    return !requests.get(index).getLargeValues().isEmpty();
+  }
+
+  /** Lets the first {@code count} requests of the first started job wait for {@code proposal}. */
+  private void moveToProposal(int count, Proposal proposal) {
+    WriteJob job = startedJobs.remove();
+    proposal.addRequests(job.listener(), job.requests().subList(0, count));
+    if (count < job.requests().size()) {
+      startedJobs.addFirst(job.skipRequests(count));
+    }
+  }
+
+  private boolean canStageChunk() {
+    return !deferredWrites.isEmpty() && unappliedChunkCount < MAX_UNAPPLIED_CHUNK_COUNT;
+  }
+
+  /** Stages one chunk. After the last one of a request, executes it and resumes its connection. */
+  private void stageChunk(KeyspaceWriter keyspace, Proposal proposal) {
+    ChunkWriter chunks = keyspace.getChunks();
+    if (!deferredWrites.isStaging()) {
+      chunks.beginStaging(deferredWrites.beginStaging().getLargeValues());
+    }
+    proposal.hasChunk = true;
+    unappliedChunkCount++;
+    if (chunks.stageNextChunk()) {
+      deferredWrites.endStaging().reversed().forEach(startedJobs::addFirst);
+      startedJobs.element().requests().getFirst().execute(keyspace);
+      moveToProposal(1, proposal);
+      chunks.endStaging();
     }
   }
 
@@ -202,12 +268,8 @@ final class WriteExecutor {
     if (openProposal != null) {
       openProposal.onNotApplied();
     }
-    if (currentJob != null) {
-      List<Request> requests = currentJob.requests();
-      currentJob
-          .listener()
-          .onResult(requests.subList(nextRequestIndex, requests.size()), WriteResult.NOT_LEADER);
-    }
+    deferredWrites.refuseAllJobs();
+    startedJobs.forEach(job -> job.refuse(WriteResult.NOT_LEADER));
     queue.close();
   }
 

@@ -48,7 +48,7 @@ final class WriteQueue {
   /** Refuses the jobs that have waited too long, and returns the time until the next one has. */
   long refuseOverdueJobs() {
     for (WriteJob job = jobs.peek(); job != null; job = jobs.peek()) {
-      long remainingNanos = job.submitNanos() + maxDelayNanos - System.nanoTime();
+      long remainingNanos = maxDelayNanos - job.getAgeNanos();
       if (remainingNanos > 0) {
         return remainingNanos;
       }
@@ -74,6 +74,6 @@ final class WriteQueue {
 
   private void refuseJob(WriteJob job, WriteResult result) {
     queuedBytes.addAndGet(-job.sizeBytes());
-    job.listener().onResult(job.requests(), result);
+    job.refuse(result);
   }
 }

@@ -1,6 +1,9 @@
 package io.rejoindb.records;
 
+import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -110,9 +113,30 @@ final class CommandGenerator {
               "NX|XX|GET|gEt|KEEPTTL|PERSIST|IFEQ value|EX seconds|PX millis|EXAT unix|PXAT unixms|X"));
 
   private final Random random;
+  private final Map<String, String> choicesByPlaceholder = new HashMap<>(CHOICES);
+  private final List<String> templates = new ArrayList<>(TEMPLATES);
 
   CommandGenerator(long seed) {
     random = new Random(seed);
+  }
+
+  /** Returns a generator whose value lengths and offsets are near the boundaries of chunks. */
+  static CommandGenerator createForLargeValues(long seed) {
+    CommandGenerator generator = new CommandGenerator(seed);
+    List<String> values = new ArrayList<>(List.of("", "7", "hello"));
+    List<String> offsets = new ArrayList<>(List.of("0", "-1", "-3"));
+    for (int boundary : new int[] {CHUNK_BYTES, 2 * CHUNK_BYTES, 8 * CHUNK_BYTES}) {
+      for (int length = boundary - 1; length <= boundary + 1; length++) {
+        offsets.add(Integer.toString(length));
+        if (boundary <= 2 * CHUNK_BYTES) {
+          values.add(LargeValueTest.createValue(length, length));
+        }
+      }
+    }
+    generator.choicesByPlaceholder.put("value", String.join("|", values));
+    generator.choicesByPlaceholder.put("offset", String.join("|", offsets));
+    generator.templates.removeIf(template -> template.startsWith("LCS"));
+    return generator;
   }
 
   String drawCommand() {
@@ -120,7 +144,7 @@ final class CommandGenerator {
       return random.nextBoolean() ? "FLUSHALL" : "FLUSHDB ASYNC";
     }
     List<String> words = new ArrayList<>();
-    expandTemplate(TEMPLATES.get(random.nextInt(TEMPLATES.size())), words, true);
+    expandTemplate(templates.get(random.nextInt(templates.size())), words, true);
     if (words.size() == 2 && random.nextInt(50) == 0) {
       words.removeLast();
     }
@@ -134,8 +158,8 @@ final class CommandGenerator {
       if (isOptional && random.nextBoolean()) {
         continue;
       }
-      if (CHOICES.containsKey(word)) {
-        String[] choices = CHOICES.get(word).split("\\|", -1);
+      if (choicesByPlaceholder.containsKey(word)) {
+        String[] choices = choicesByPlaceholder.get(word).split("\\|", -1);
         expandTemplate(choices[random.nextInt(choices.length)], words, false);
       } else if (word.equals("many")) {
         IntStream.range(0, random.nextInt(100, 300))

@@ -131,9 +131,9 @@ class StoreTest extends ServingFixture {
   @Test
   void refusesAnEntryOfAnUnknownFormat() {
     LogPosition position = new LogPosition(new Term(1), new LogIndex(1));
-    LogEntry entry = new DataEntry(position, new byte[] {2, 1, 0, 0, 0, 0});
+    LogEntry entry = new DataEntry(position, new byte[] {3, 1, 0, 0, 0, 0});
     assertThatThrownBy(() -> follower.store.apply(List.of(entry)))
-        .hasMessageContaining("format version 1");
+        .hasMessageContaining("format versions up to 2");
     assertThat(follower.store.getAppliedState()).isEqualTo(AppliedState.EMPTY);
   }
 

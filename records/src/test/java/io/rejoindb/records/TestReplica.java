@@ -1,11 +1,11 @@
 package io.rejoindb.records;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
-import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
@@ -13,6 +13,11 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowSnapshot;
+import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -46,7 +51,7 @@ final class TestReplica implements ServingPort, AutoCloseable {
   final LocalDisk disk;
   StateStore store;
 
-  private final List<LogEntry> log = new ArrayList<>();
+  private final List<DataEntry> log = new ArrayList<>();
   private final ArrayDeque<PendingProposal> proposals = new ArrayDeque<>();
   private final List<TestConnection> connections = new ArrayList<>();
   private @Nullable ServingSession session;
@@ -62,13 +67,17 @@ final class TestReplica implements ServingPort, AutoCloseable {
   }
 
   TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes) throws IOException {
+    this(directory, tokenPolicy, maxQueuedBytes, Duration.ofMinutes(1));
+  }
+
+  TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes, Duration maxQueueDelay)
+      throws IOException {
     Files.createDirectories(directory.resolve(STORE_DIRECTORY));
     disk = LocalDisk.lock(directory);
     InstantSource clock = () -> Instant.ofEpochMilli(timeMillis.get());
     service =
         new RecordService(
-            new RecordOptions(
-                8 << 20, 1 << 20, maxQueuedBytes, Duration.ofMinutes(1), tokenPolicy, clock),
+            new RecordOptions(8 << 20, 1 << 20, maxQueuedBytes, maxQueueDelay, tokenPolicy, clock),
             this,
             failures::add);
     store = service.getStoreFactory().open(disk, STORE_DIRECTORY);
@@ -91,10 +100,32 @@ final class TestReplica implements ServingPort, AutoCloseable {
 
   /** Copies the committed entries of {@code leader} that this replica lacks, and applies them. */
   synchronized TestReplica catchUpWith(TestReplica leader) {
-    List<LogEntry> leaderLog = leader.getLog();
-    log.addAll(leaderLog.subList(log.size(), leaderLog.size()));
-    makeProgress();
+    List<DataEntry> leaderLog = leader.getLog();
+    appendEntries(leaderLog.subList(log.size(), leaderLog.size()));
     return this;
+  }
+
+  synchronized void appendEntries(List<DataEntry> entries) {
+    log.addAll(entries);
+    makeProgress();
+  }
+
+  /** Continues on a copy of the store, as after a snapshot or the restore of a backup. */
+  synchronized void reopenFromCheckpoint() throws IOException {
+    store.checkpoint("copy");
+    store.close();
+    store = service.getStoreFactory().open(disk, "copy");
+  }
+
+  synchronized int countRows(RowFamily family) {
+    int count = 0;
+    try (RowSnapshot snapshot = requireNonNull(((RocksStateStore) store).tryOpenSnapshot());
+        RowCursor rows = snapshot.openCursor(family.getRange(), ScanOrder.ASCENDING)) {
+      while (rows.advance()) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Takes over from {@code leader}, whose uncommitted entries are lost. */
@@ -107,7 +138,7 @@ final class TestReplica implements ServingPort, AutoCloseable {
     history = history.createSuccessor(new HistoryId(UUID.randomUUID()));
   }
 
-  synchronized List<LogEntry> getLog() {
+  synchronized List<DataEntry> getLog() {
     return List.copyOf(log);
   }
 

@@ -3,10 +3,12 @@ package io.rejoindb.records;
 import static io.rejoindb.records.TestConnection.format;
 import static io.rejoindb.records.TestConnection.getElements;
 import static io.rejoindb.records.TestConnection.splitWords;
+import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.util.List;
@@ -35,10 +37,24 @@ class ValkeyDifferentialTest extends ServingFixture {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void repliesEqualThoseOfValkey(long seed) throws IOException {
-    CommandGenerator generator = new CommandGenerator(seed);
+    compareReplies(new CommandGenerator(seed), COMMAND_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void repliesWithLargeValuesEqualThoseOfValkeyAndNoChunkIsLeft(long seed) throws IOException {
+    compareReplies(CommandGenerator.createForLargeValues(seed), COMMAND_COUNT / 4);
+    leader.setApplyHeld(false);
+    client.call("DEL " + CommandGenerator.KEYS.replace('|', ' '));
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+    assertThat(leader.countRows(RowFamily.CHUNK)).isZero();
+    assertThat(leader.countRows(RowFamily.CHUNKED_FIELD)).isZero();
+  }
+
+  private void compareReplies(CommandGenerator generator, int commandCount) throws IOException {
     Map<String, String> differences = new TreeMap<>();
     try (ValkeyServer valkey = ValkeyServer.start(directory.resolve("valkey"))) {
-      for (int index = 0; index < COMMAND_COUNT; index++) {
+      for (int index = 0; index < commandCount; index++) {
         // A new leader deletes expired keys at once, so its clock must be right beforehand.
         leader.timeMillis.set(System.currentTimeMillis());
         follower.timeMillis.set(leader.timeMillis.get());
@@ -49,7 +65,9 @@ class ValkeyDifferentialTest extends ServingFixture {
         String command = generator.drawCommand();
         String name = command.split(" ", 2)[0];
         // Writes then run on the overlay, and reads on the store.
-        leader.setApplyHeld(index % 2 == 0 && CommandTable.find(splitWords(name)[0]).isWrite());
+        // Staging a large value waits for the store.
+        boolean isWrite = CommandTable.find(splitWords(name)[0]).isWrite();
+        leader.setApplyHeld(index % 2 == 0 && isWrite && command.length() < CHUNK_BYTES);
         if (name.equals("DBSIZE")) {
           // Valkey counts the keys of an MSETEX with a time in the past until they are looked up.
           valkey.execute(splitWords("EXISTS " + CommandGenerator.KEYS.replace('|', ' ')));
@@ -58,7 +76,9 @@ class ValkeyDifferentialTest extends ServingFixture {
         Reply actual = client.execute(splitWords(command));
         if (!areEquivalent(name, expected, actual)) {
           differences.putIfAbsent(
-              name, "#%d %s: expected %s, got %s".formatted(index, command, expected, actual));
+              name,
+              "#%d %.200s: expected %.200s, got %.200s"
+                  .formatted(index, command, expected, actual));
           valkey.execute(splitWords("FLUSHALL"));
           client.call("FLUSHALL");
         }

@@ -1,9 +1,13 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.Reply;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,9 @@ public final class Command {
   interface Handler<K extends KeyspaceReader> {
     Reply execute(K keyspace, Arguments arguments);
   }
+
+  /** These store their argument as a part of a value, whose chunks have other boundaries. */
+  private static final Set<String> RANGE_WRITE_NAMES = Set.of("append", "setrange");
 
   private final String name;
   private final String group;
@@ -116,6 +123,17 @@ public final class Command {
       return 2 * Math.clamp(count == null ? 1 : count, 1, (arguments.length - 2) / 2);
     }
     return keyPositions.last < 0 ? arguments.length + keyPositions.last : keyPositions.last;
+  }
+
+  /** Returns those of {@code arguments} that the command may store as a value in chunks. */
+  public List<byte[]> listLargeValues(byte[][] arguments) {
+    Command effective =
+        name.equals(TransactionCommands.ONCE)
+            ? CommandTable.find(arguments[TransactionCommands.ONCE_COMMAND_INDEX])
+            : this;
+    return effective == null || !effective.isWrite() || RANGE_WRITE_NAMES.contains(effective.name)
+        ? List.of()
+        : Arrays.stream(arguments).filter(word -> ChunkedValue.isLarge(word.length)).toList();
   }
 
   /**

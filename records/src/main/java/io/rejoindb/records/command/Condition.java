@@ -39,7 +39,7 @@ record Condition(Predicate<KeyspaceReader> predicate, int endIndex) {
   private static boolean testString(
       KeyspaceReader keyspace, byte[] key, Predicate<byte[]> comparison) {
     StoredRecord record = keyspace.findRecord(key);
-    return record != null && record.isString() && comparison.test(record.copyBody());
+    return record != null && record.isString() && comparison.test(record.copyString());
   }
 
   private static boolean testField(

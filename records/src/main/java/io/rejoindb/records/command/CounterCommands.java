@@ -38,7 +38,7 @@ final class CounterCommands {
 
   private static Reply addInteger(KeyspaceWriter keyspace, Arguments arguments, long increment) {
     StoredRecord current = keyspace.findString(arguments.getKey());
-    long value = current == null ? 0 : Numbers.requireLong(current.copyBody());
+    long value = current == null ? 0 : Numbers.requireLong(current.copyString());
     long sum = Numbers.addExactly(value, increment);
     keyspace.updateString(arguments.getKey(), current, Numbers.formatLong(sum));
     return Reply.integer(sum);
@@ -47,7 +47,9 @@ final class CounterCommands {
   private static Reply executeIncrbyfloat(KeyspaceWriter keyspace, Arguments arguments) {
     StoredRecord current = keyspace.findString(arguments.getKey());
     ExtendedFloat value =
-        current == null ? ExtendedFloat.ZERO : ExtendedFloat.parse(current.copyBody(), FLOAT_ERROR);
+        current == null
+            ? ExtendedFloat.ZERO
+            : ExtendedFloat.parse(current.copyString(), FLOAT_ERROR);
     byte[] sum = value.addAndFormat(ExtendedFloat.parse(arguments.getBytes(2), FLOAT_ERROR));
     keyspace.updateString(arguments.getKey(), current, sum);
     return Reply.bulk(sum);

@@ -61,7 +61,7 @@ final class KeyCommands {
     if (arguments.getCount() != 3 && !hasSamples) {
       throw Arguments.createSyntaxError();
     }
-    StoredRecord record = keyspace.findRecord(arguments.getBytes(2));
+    StoredRecord record = keyspace.peekRecord(arguments.getBytes(2));
     if (record == null) {
       return Reply.NULL;
     }

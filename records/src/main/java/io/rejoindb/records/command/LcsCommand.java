@@ -81,7 +81,7 @@ final class LcsCommand {
     if (record != null && !record.isString()) {
       throw new CommandException("ERR The specified keys must contain string values");
     }
-    return record == null ? new byte[0] : record.copyBody();
+    return record == null ? new byte[0] : record.copyString();
   }
 
   private int getLength(int row, int column) {

@@ -20,7 +20,7 @@ final class Replies {
 
   /** Returns the value of a string record, or nil if {@code record} is null. */
   static Reply ofString(@Nullable StoredRecord record) {
-    return record == null ? Reply.NULL : record.sliceBody(0, record.getLength());
+    return record == null ? Reply.NULL : record.wrapString();
   }
 
   /** Returns names and values in alternation. */

@@ -84,7 +84,7 @@ final class SetCommands {
     StoredRecord current = keyspace.findString(arguments.getKey());
     return Replies.ofBoolean(
         current != null
-            && current.hasBody(arguments.getBytes(2))
+            && current.hasString(arguments.getBytes(2))
             && keyspace.deleteRecord(current));
   }
 

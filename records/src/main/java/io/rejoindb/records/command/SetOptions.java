@@ -62,7 +62,7 @@ final class SetOptions {
     return switch (condition) {
       case "NX" -> current == null;
       case "XX" -> current != null;
-      case "IFEQ" -> current != null && current.hasBody(comparedValue);
+      case "IFEQ" -> current != null && current.hasString(comparedValue);
       default -> true;
     };
   }

@@ -8,7 +8,6 @@ import io.rejoindb.records.keyspace.RecordLimits;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,27 +46,28 @@ final class StringCommands {
   }
 
   private static Reply executeStrlen(KeyspaceReader keyspace, Arguments arguments) {
-    return Reply.integer(getLength(keyspace.findString(arguments.getKey())));
+    return Reply.integer(getLength(keyspace.peekString(arguments.getKey())));
   }
 
   private static Reply executeGetrange(KeyspaceReader keyspace, Arguments arguments) {
     long start = arguments.getLong(2);
     long end = arguments.getLong(3);
-    StoredRecord record = keyspace.findString(arguments.getKey());
+    StoredRecord record = keyspace.peekString(arguments.getKey());
     if (record == null || (start < 0 && end < 0 && start > end)) {
       return Reply.bulk(EMPTY);
     }
     int length = record.getLength();
     long first = Math.max(0, start < 0 ? length + start : start);
     long last = Math.min(length - 1, Math.max(0, end < 0 ? length + end : end));
-    return first > last
-        ? Reply.bulk(EMPTY)
-        : record.sliceBody((int) first, (int) (last - first + 1));
+    return Reply.bulk(
+        first > last ? EMPTY : keyspace.readRange(record, (int) first, (int) (last - first + 1)));
   }
 
   private static Reply executeAppend(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord current = keyspace.findString(arguments.getKey());
-    return writeRange(keyspace, arguments, current, getLength(current), arguments.getBytes(2));
+    StoredRecord current = keyspace.peekString(arguments.getKey());
+    return Reply.integer(
+        keyspace.writeRange(
+            arguments.getKey(), current, getLength(current), arguments.getBytes(2)));
   }
 
   private static Reply executeSetrange(KeyspaceWriter keyspace, Arguments arguments) {
@@ -75,33 +75,19 @@ final class StringCommands {
     if (offset < 0) {
       throw new CommandException("ERR offset is out of range");
     }
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
     byte[] part = arguments.getBytes(3);
-    return part.length == 0
-        ? Reply.integer(getLength(current))
-        : writeRange(keyspace, arguments, current, offset, part);
-  }
-
-  private static Reply writeRange(
-      KeyspaceWriter keyspace,
-      Arguments arguments,
-      @Nullable StoredRecord current,
-      long offset,
-      byte[] part) {
-    RecordLimits.checkValueLength(offset + part.length);
-    byte[] value = copyPadded(current, (int) offset + part.length);
-    System.arraycopy(part, 0, value, (int) offset, part.length);
-    keyspace.updateString(arguments.getKey(), current, value);
-    return Reply.integer(value.length);
+    return Reply.integer(
+        part.length == 0
+            ? getLength(current)
+            : keyspace.writeRange(arguments.getKey(), current, offset, part));
   }
 
   private static Reply executeGetbit(KeyspaceReader keyspace, Arguments arguments) {
     int offset = parseBitOffset(arguments);
-    StoredRecord record = keyspace.findString(arguments.getKey());
+    StoredRecord record = keyspace.peekString(arguments.getKey());
     return Replies.ofBoolean(
-        record != null
-            && offset / Byte.SIZE < record.getLength()
-            && (record.copyBody()[offset / Byte.SIZE] & getBitMask(offset)) != 0);
+        (readByte(keyspace, record, offset / Byte.SIZE) & getBitMask(offset)) != 0);
   }
 
   private static Reply executeSetbit(KeyspaceWriter keyspace, Arguments arguments) {
@@ -111,15 +97,13 @@ final class StringCommands {
     if (bit != 0 && bit != 1) {
       throw new CommandException(bitError);
     }
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
     int byteIndex = offset / Byte.SIZE;
-    byte[] value = copyPadded(current, byteIndex + 1);
-    boolean wasSet = (value[byteIndex] & getBitMask(offset)) != 0;
-    if (wasSet != (bit == 1)) {
-      value[byteIndex] ^= getBitMask(offset);
-    }
-    if (current == null || !current.hasBody(value)) {
-      keyspace.updateString(arguments.getKey(), current, value);
+    byte oldByte = readByte(keyspace, current, byteIndex);
+    boolean wasSet = (oldByte & getBitMask(offset)) != 0;
+    byte newByte = wasSet == (bit == 1) ? oldByte : (byte) (oldByte ^ getBitMask(offset));
+    if (newByte != oldByte || byteIndex >= getLength(current)) {
+      keyspace.writeRange(arguments.getKey(), current, byteIndex, new byte[] {newByte});
     }
     return Replies.ofBoolean(wasSet);
   }
@@ -137,9 +121,11 @@ final class StringCommands {
     return (byte) (0x80 >> (offset % Byte.SIZE));
   }
 
-  private static byte[] copyPadded(@Nullable StoredRecord record, int minLength) {
-    byte[] value = record == null ? EMPTY : record.copyBody();
-    return value.length >= minLength ? value : Arrays.copyOf(value, minLength);
+  /** Returns 0 beyond the end of the string. */
+  private static byte readByte(KeyspaceReader keyspace, @Nullable StoredRecord record, int index) {
+    return record == null || index >= record.getLength()
+        ? 0
+        : keyspace.readRange(record, index, 1)[0];
   }
 
   private static int getLength(@Nullable StoredRecord record) {

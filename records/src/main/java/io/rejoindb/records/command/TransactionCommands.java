@@ -13,8 +13,10 @@ import java.util.List;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
 final class TransactionCommands {
+  static final String ONCE = "rj.once";
+  static final int ONCE_COMMAND_INDEX = 3;
+
   private static final String TXN = "rj.txn";
-  private static final String ONCE = "rj.once";
   private static final int MAX_TOKEN_BYTES = 256;
 
   private TransactionCommands() {}
@@ -85,7 +87,7 @@ final class TransactionCommands {
       throw new CommandException(
           "ERR the token has %d bytes; expected 1 to %d".formatted(token.length, MAX_TOKEN_BYTES));
     }
-    NestedCommand nested = parseNested(arguments, 3, arguments.getCount());
+    NestedCommand nested = parseNested(arguments, ONCE_COMMAND_INDEX, arguments.getCount());
     long fingerprint = computeFingerprint(arguments.getKey(), nested);
     TokenTable tokens = keyspace.getTokens();
     TokenResult earlier = tokens.findResult(token);

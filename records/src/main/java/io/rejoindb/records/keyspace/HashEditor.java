@@ -1,7 +1,8 @@
 package io.rejoindb.records.keyspace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.records.store.RowKey;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class HashEditor extends HashReader {
   private static final int MAX_SMALL_BYTES = 2048;
   private static final int MAX_SMALL_FIELD_COUNT = 128;
+
+  /** Bounds the log entry that deletes a hash. Further large values stay in their field's row. */
+  static final int MAX_CHUNK_COUNT = 1 << 16;
 
   private final KeyspaceWriter writer;
   private final RowKey rowKey;
@@ -42,12 +46,23 @@ public final class HashEditor extends HashReader {
     }
     RecordLimits.checkValueLength(value.length);
     isModified = true;
+    boolean isLarge = ChunkedValue.isLarge(value.length);
     if (fieldPrefix == null) {
-      return putSmallField(new HashField(name, value));
+      if (!isLarge) {
+        return putSmallField(new HashField(name, value));
+      }
+      convertToLargeHash();
     }
-    RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
-    boolean isNew = writer.getRows().getValue(fieldKey) == null;
-    writer.putRow(fieldKey, value);
+    RowKey fieldKey = RowKeys.forField(requireNonNull(fieldPrefix), name);
+    boolean isNew = !releaseFieldValue(fieldKey);
+    if (isLarge && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
+      ChunkedValue chunked = writer.getChunks().writeValue(value);
+      chunkCount += chunked.getChunkCount();
+      writer.putRow(RowKeys.forChunkedField(fieldKey.bytes()), chunked.encode());
+      writer.putRow(fieldKey, new byte[0]);
+    } else {
+      writer.putRow(fieldKey, value);
+    }
     largeFieldCount += isNew ? 1 : 0;
     return isNew;
   }
@@ -62,7 +77,7 @@ public final class HashEditor extends HashReader {
       smallBytes -= SmallHashCodec.getEncodedSize(smallFields.remove(index));
     } else {
       RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
-      if (writer.getRows().getValue(fieldKey) == null) {
+      if (!releaseFieldValue(fieldKey)) {
         return false;
       }
       writer.deleteRow(fieldKey);
@@ -86,10 +101,21 @@ public final class HashEditor extends HashReader {
       byte[] body = SmallHashCodec.encodeFields(smallFields, smallBytes);
       writer.putRecordRow(rowKey, original, StoredRecord.SMALL_HASH, expiryTime, body);
     } else {
-      byte[] body =
-          ByteBuffer.allocate(2 * Long.BYTES).putLong(hashId).putLong(largeFieldCount).array();
+      byte[] body = StoredRecord.encodeLargeHashBody(hashId, largeFieldCount, chunkCount);
       writer.putRecordRow(rowKey, original, StoredRecord.LARGE_HASH, expiryTime, body);
     }
+  }
+
+  /** Deletes the chunks of a field, if it has any, and returns whether the field exists. */
+  private boolean releaseFieldValue(RowKey fieldKey) {
+    byte[] row = writer.getRows().getValue(fieldKey);
+    ChunkedValue chunked = row == null ? null : findChunkedValue(fieldKey, row);
+    if (chunked != null) {
+      writer.getChunks().deleteValue(chunked);
+      writer.deleteRow(RowKeys.forChunkedField(fieldKey.bytes()));
+      chunkCount -= chunked.getChunkCount();
+    }
+    return row != null;
   }
 
   private boolean putSmallField(HashField field) {

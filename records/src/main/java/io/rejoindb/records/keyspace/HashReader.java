@@ -24,6 +24,9 @@ public class HashReader {
 
   long largeFieldCount;
 
+  /** The number of chunks of all fields. */
+  int chunkCount;
+
   /** Some fields of a hash, and the cursor that follows them, which is 0 at the end. */
   public record Page(List<HashField> fields, long nextCursor) {}
 
@@ -36,6 +39,7 @@ public class HashReader {
       if (record != null) {
         fieldPrefix = record.getFieldPrefix();
         largeFieldCount = record.getLargeHashFieldCount();
+        chunkCount = record.getLargeHashChunkCount();
       }
     }
   }
@@ -50,7 +54,9 @@ public class HashReader {
       int index = findSmallField(name);
       return index < 0 ? null : smallFields.get(index).value();
     }
-    byte[] value = keyspace.getRows().getValue(RowKeys.forField(fieldPrefix, name));
+    RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
+    byte[] row = keyspace.getRows().getValue(fieldKey);
+    byte[] value = row == null ? null : loadValue(fieldKey, row);
     keyspace.countReadBytes(value == null ? 0 : value.length);
     return value;
   }
@@ -85,13 +91,29 @@ public class HashReader {
           return new Page(fields, position);
         }
         lastPosition = position;
-        HashField field = new HashField(key.getSuffix(RowKeys.FIELD_NAME_OFFSET), rows.getValue());
+        HashField field =
+            new HashField(
+                key.getSuffix(RowKeys.FIELD_NAME_OFFSET), loadValue(key, rows.getValue()));
         keyspace.countReadBytes(field.name().length);
         keyspace.countReadBytes(field.value().length);
         fields.add(field);
       }
     }
     return new Page(fields, 0);
+  }
+
+  /** The {@code row} of a field in chunks is empty, and another row holds the reference. */
+  final @Nullable ChunkedValue findChunkedValue(RowKey fieldKey, byte[] row) {
+    byte[] reference =
+        row.length > 0 || chunkCount == 0
+            ? null
+            : keyspace.getRows().getValue(RowKeys.forChunkedField(fieldKey.bytes()));
+    return reference == null ? null : ChunkedValue.decode(ByteBuffer.wrap(reference));
+  }
+
+  private byte[] loadValue(RowKey fieldKey, byte[] row) {
+    ChunkedValue value = findChunkedValue(fieldKey, row);
+    return value == null ? row : value.readRange(keyspace.getRows(), 0, value.length());
   }
 
   final int findSmallField(byte[] name) {

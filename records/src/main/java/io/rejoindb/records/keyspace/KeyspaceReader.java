@@ -4,6 +4,7 @@ import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records from one consistent state of the rows, and hides those that have expired. */
@@ -55,13 +56,14 @@ public class KeyspaceReader {
   /** Returns the record of {@code key}, or null if there is none. */
   public final @Nullable StoredRecord findRecord(byte[] key) {
     StoredRecord record = findRecordToReplace(RowKeys.forRecord(key));
-    if (record != null) {
-      countReadBytes(record.row().length);
+    if (record == null) {
+      return null;
     }
-    return record;
+    countReadBytes(record.row().length);
+    return loadChunks(record);
   }
 
-  /** Like {@link #findRecord}, for a caller that does not keep the value: it is not counted. */
+  /** Like {@link #findRecord}, for a caller that needs no value: it is not loaded or counted. */
   public final @Nullable StoredRecord peekRecord(byte[] key) {
     return findRecordToReplace(RowKeys.forRecord(key));
   }
@@ -75,6 +77,20 @@ public class KeyspaceReader {
   /** Returns the string at {@code key} or null, and throws if the key holds a hash. */
   public final @Nullable StoredRecord findString(byte[] key) {
     return checkType(findRecord(key), true);
+  }
+
+  /** Like {@link #findString}, without the value, of which {@link #readRange} returns parts. */
+  public final @Nullable StoredRecord peekString(byte[] key) {
+    return checkType(peekRecord(key), true);
+  }
+
+  /** Returns a non-empty range within the value of {@code string}. */
+  public final byte[] readRange(StoredRecord string, int offset, int length) {
+    countReadBytes(length);
+    int rowOffset = StoredRecord.HEADER_SIZE + offset;
+    return string.isChunked()
+        ? string.getChunkedValue().readRange(rows, offset, length)
+        : Arrays.copyOfRange(string.row(), rowOffset, rowOffset + length);
   }
 
   /** Returns the hash at {@code key}, empty if there is none, and throws if it is a string. */
@@ -94,6 +110,13 @@ public class KeyspaceReader {
 
   final RowReader getRows() {
     return rows;
+  }
+
+  /** Returns {@code record} with its value, if that is in chunks. */
+  final StoredRecord loadChunks(StoredRecord record) {
+    return record.isChunked()
+        ? new StoredRecord(record.rowKey(), record.row(), readRange(record, 0, record.getLength()))
+        : record;
   }
 
   KeyspaceMetadata getMetadata() {

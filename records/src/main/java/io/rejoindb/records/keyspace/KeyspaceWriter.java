@@ -9,8 +9,11 @@ import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
   private final KeyspaceMetadata metadata;
   private final ExpiryIndex expiryIndex;
   private final TokenTable tokens;
+  private final ChunkWriter chunks;
   private final CreationLog creationLog = new CreationLog();
   private long requestStartBytes;
 
@@ -48,6 +52,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
+    this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
     metadata.lastVersion = Math.max(metadata.lastVersion, epoch << EPOCH_SHIFT);
   }
 
@@ -104,6 +109,10 @@ public final class KeyspaceWriter extends KeyspaceReader {
     return tokens;
   }
 
+  public ChunkWriter getChunks() {
+    return chunks;
+  }
+
   public CreationLog getCreationLog() {
     return creationLog;
   }
@@ -120,14 +129,38 @@ public final class KeyspaceWriter extends KeyspaceReader {
       return;
     }
     RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
-    deleteFieldRows(current);
-    putRecordRow(rowKey, current, StoredRecord.STRING, expiryTime, value);
+    deleteDependentRows(current);
+    if (ChunkedValue.isLarge(value.length)) {
+      byte[] body = chunks.writeValue(value).encode();
+      putRecordRow(rowKey, current, StoredRecord.CHUNKED_STRING, expiryTime, body);
+    } else {
+      putRecordRow(rowKey, current, StoredRecord.STRING, expiryTime, value);
+    }
   }
 
   /** Stores a string with the expiry time of {@code current}. */
   public void updateString(byte[] key, @Nullable StoredRecord current, byte[] value) {
     putString(
         key, current, value, current == null ? StoredRecord.NO_EXPIRY : current.getExpiryTime());
+  }
+
+  /**
+   * Overwrites or extends a string, fills a gap with zeros, and returns the new length.
+   *
+   * @param current the key's present string, which needs no value, or null if it has none
+   */
+  public int writeRange(byte[] key, @Nullable StoredRecord current, long offset, byte[] part) {
+    RecordLimits.checkValueLength(offset + part.length);
+    int length = Math.max(current == null ? 0 : current.getLength(), (int) offset + part.length);
+    if (current != null && current.isChunked()) {
+      byte[] body = chunks.writeRange(current.getChunkedValue(), (int) offset, part).encode();
+      putRecordRow(current.rowKey(), current, current.getEncoding(), current.getExpiryTime(), body);
+    } else {
+      byte[] value = current == null ? new byte[length] : Arrays.copyOf(current.copyBody(), length);
+      System.arraycopy(part, 0, value, (int) offset, part.length);
+      updateString(key, current, value);
+    }
+    return length;
   }
 
   /** Opens the hash at {@code key}, empty if there is none, and throws if it is a string. */
@@ -153,6 +186,10 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   /** Copies {@code source} to {@code key}, which has no record. */
   public void copyRecord(StoredRecord source, byte[] key) {
+    if (source.isChunked()) {
+      putString(key, null, readRange(source, 0, source.getLength()), source.getExpiryTime());
+      return;
+    }
     if (source.getEncoding() != StoredRecord.LARGE_HASH) {
       copyRecordRow(source, key);
       return;
@@ -170,7 +207,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
     if (record == null) {
       return false;
     }
-    deleteFieldRows(record);
+    deleteDependentRows(record);
     deleteRecordRow(record);
     return true;
   }
@@ -179,7 +216,9 @@ public final class KeyspaceWriter extends KeyspaceReader {
     if (metadata.keyCount > 0) {
       overlay.deleteFamily(RowFamily.RECORD);
       overlay.deleteFamily(RowFamily.FIELD);
+      overlay.deleteFamily(RowFamily.CHUNKED_FIELD);
       overlay.deleteFamily(RowFamily.EXPIRY);
+      chunks.deleteAllValues();
       metadata.keyCount = 0;
     }
   }
@@ -267,21 +306,37 @@ public final class KeyspaceWriter extends KeyspaceReader {
         source.copyBody());
   }
 
-  private void deleteFieldRows(@Nullable StoredRecord record) {
-    if (record == null || record.getEncoding() != StoredRecord.LARGE_HASH) {
-      return;
+  /** Deletes the chunks and fields of {@code record}. */
+  private void deleteDependentRows(@Nullable StoredRecord record) {
+    if (record != null && record.isChunked()) {
+      chunks.deleteValue(record.getChunkedValue());
+    } else if (record != null && record.getEncoding() == StoredRecord.LARGE_HASH) {
+      if (record.getLargeHashChunkCount() > 0) {
+        RowRange references =
+            RowRange.ofPrefix(RowKeys.forChunkedField(record.getFieldPrefix()).bytes());
+        mapRows(references, row -> ChunkedValue.decode(ByteBuffer.wrap(row.getValue())))
+            .forEach(chunks::deleteValue);
+        deleteFieldRows(record, references);
+      }
+      deleteFieldRows(record, RowRange.ofPrefix(record.getFieldPrefix()));
     }
-    RowRange range = RowRange.ofPrefix(record.getFieldPrefix());
-    if (record.getLargeHashFieldCount() > MAX_POINT_DELETION_COUNT) {
+  }
+
+  private void deleteFieldRows(StoredRecord hash, RowRange range) {
+    if (hash.getLargeHashFieldCount() > MAX_POINT_DELETION_COUNT) {
       overlay.deleteUnreachableRows(range);
-      return;
+    } else {
+      mapRows(range, RowCursor::getKey).forEach(this::deleteRow);
     }
-    List<RowKey> keys = new ArrayList<>();
+  }
+
+  private <T> List<T> mapRows(RowRange range, Function<RowCursor, T> mapper) {
+    List<T> results = new ArrayList<>();
     try (RowCursor rows = overlay.openCursor(range, ScanOrder.ASCENDING)) {
       while (rows.advance()) {
-        keys.add(rows.getKey());
+        results.add(mapper.apply(rows));
       }
     }
-    keys.forEach(this::deleteRow);
+    return results;
   }
 }

@@ -29,7 +29,7 @@ public final class RecordCursor implements AutoCloseable {
   public StoredRecord readBody(StoredRecord header) {
     byte[] row = rows.getValue();
     keyspace.countReadBytes(header.rowKey().bytes().length + (long) row.length);
-    return new StoredRecord(header.rowKey(), row);
+    return keyspace.loadChunks(new StoredRecord(header.rowKey(), row));
   }
 
   @Override

@@ -9,9 +9,12 @@ import java.nio.ByteBuffer;
  * The keys of rows. All integers are big-endian.
  *
  * <pre>
- * record  'r' slot(2) key
- * field   'f' slot(2) hashId(8) crc32c(field)(4) field
- * expiry  'x' time(8) key
+ * record         'r' slot(2) key
+ * field          'f' slot(2) hashId(8) crc32c(field)(4) field
+ * chunked field  'd' slot(2) hashId(8) crc32c(field)(4) field
+ * chunk          'c' valueId(8) index(2)
+ * staged values  'c'
+ * expiry         'x' time(8) key
  * </pre>
  *
  * Fields are keyed by an id that is never reused, so a hash is renamed or deleted without touching
@@ -19,6 +22,7 @@ import java.nio.ByteBuffer;
  */
 public final class RowKeys {
   static final RowKey METADATA = RowKey.of(RowFamily.METADATA.allocateKey(0));
+  static final RowKey STAGED_VALUES = RowKey.of(RowFamily.CHUNK.allocateKey(0));
 
   static final int RECORD_KEY_OFFSET = 1 + Short.BYTES;
   static final int FIELD_HASH_OFFSET = 1 + Short.BYTES + Long.BYTES;
@@ -59,6 +63,21 @@ public final class RowKeys {
             .put(hashPrefix)
             .putInt(nameHash)
             .put(name));
+  }
+
+  /** Converts the key or prefix of field rows to that of their references to chunked values. */
+  static RowKey forChunkedField(byte[] fieldKey) {
+    byte[] key = fieldKey.clone();
+    key[0] = RowFamily.CHUNKED_FIELD.getPrefix();
+    return new RowKey(key);
+  }
+
+  static RowKey forChunk(long valueId, int index) {
+    return RowKey.of(
+        RowFamily.CHUNK
+            .allocateKey(Long.BYTES + Short.BYTES)
+            .putLong(valueId)
+            .putShort((short) index));
   }
 
   static RowKey forExpiry(long timeMillis, byte[] key) {

@@ -1,22 +1,33 @@
 package io.rejoindb.records.keyspace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row of one key: an encoding (1 byte), a version (8), an expiry time (8) and a body. The body
- * is a string, the fields of a small hash, or the id and field count of a large hash.
+ * is a string, a {@link ChunkedValue}, the fields of a small hash, or the id, the field count and,
+ * unless it is 0, the chunk count of a large hash.
+ *
+ * @param chunkedString the value of a string in chunks, if that has been loaded
  */
-public record StoredRecord(RowKey rowKey, byte[] row) {
+public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedString) {
   /** The expiry time of a record that does not expire. */
   public static final long NO_EXPIRY = 0;
 
   static final byte STRING = 1;
   static final byte SMALL_HASH = 2;
   static final byte LARGE_HASH = 3;
+  static final byte CHUNKED_STRING = 4;
   static final int HEADER_SIZE = 1 + 2 * Long.BYTES;
+
+  StoredRecord(RowKey rowKey, byte[] row) {
+    this(rowKey, row, null);
+  }
 
   public byte[] getKey() {
     return rowKey.getSuffix(RowKeys.RECORD_KEY_OFFSET);
@@ -27,7 +38,7 @@ public record StoredRecord(RowKey rowKey, byte[] row) {
   }
 
   public boolean isString() {
-    return getEncoding() == STRING;
+    return getEncoding() == STRING || isChunked();
   }
 
   /** Returns the name that {@code TYPE} replies. */
@@ -44,30 +55,48 @@ public record StoredRecord(RowKey rowKey, byte[] row) {
     return ByteBuffer.wrap(row).getLong(1 + Long.BYTES);
   }
 
-  /** Returns the length of the body, which for a string is its value. */
+  /** Returns the length of a string's value, or of a hash's body. */
   public int getLength() {
-    return row.length - HEADER_SIZE;
+    return isChunked() ? getChunkedValue().length() : row.length - HEADER_SIZE;
   }
 
-  public byte[] copyBody() {
-    return Arrays.copyOfRange(row, HEADER_SIZE, row.length);
+  /** Returns the value of a string that was found with its value, not peeked at. */
+  public byte[] copyString() {
+    return isChunked() ? requireNonNull(chunkedString).clone() : copyBody();
   }
 
-  public boolean hasBody(byte[] expected) {
-    return Arrays.equals(row, HEADER_SIZE, row.length, expected, 0, expected.length);
+  /** Compares the value of a string that was found with its value. */
+  public boolean hasString(byte[] expected) {
+    return isChunked()
+        ? Arrays.equals(requireNonNull(chunkedString), expected)
+        : Arrays.equals(row, HEADER_SIZE, row.length, expected, 0, expected.length);
   }
 
-  /** Returns a part of the body as a bulk string, without a copy. */
-  public Reply sliceBody(int offset, int length) {
-    return Reply.bulk(row, HEADER_SIZE + offset, length);
+  /** Returns the value of a string that was found with its value, without a copy. */
+  public Reply wrapString() {
+    return isChunked()
+        ? Reply.bulk(requireNonNull(chunkedString))
+        : Reply.bulk(row, HEADER_SIZE, row.length - HEADER_SIZE);
   }
 
   byte getEncoding() {
     return row[0];
   }
 
+  boolean isChunked() {
+    return getEncoding() == CHUNKED_STRING;
+  }
+
+  ChunkedValue getChunkedValue() {
+    return ChunkedValue.decode(wrapBody());
+  }
+
+  byte[] copyBody() {
+    return Arrays.copyOfRange(row, HEADER_SIZE, row.length);
+  }
+
   ByteBuffer wrapBody() {
-    return ByteBuffer.wrap(row, HEADER_SIZE, getLength());
+    return ByteBuffer.wrap(row, HEADER_SIZE, row.length - HEADER_SIZE);
   }
 
   /** Returns the prefix of the field rows of a large hash. */
@@ -81,6 +110,18 @@ public record StoredRecord(RowKey rowKey, byte[] row) {
 
   long getLargeHashFieldCount() {
     return ByteBuffer.wrap(row).getLong(HEADER_SIZE + Long.BYTES);
+  }
+
+  /** Returns the number of chunks that the fields of a large hash have. */
+  int getLargeHashChunkCount() {
+    int offset = HEADER_SIZE + 2 * Long.BYTES;
+    return row.length == offset ? 0 : ByteBuffer.wrap(row).getInt(offset);
+  }
+
+  static byte[] encodeLargeHashBody(long hashId, long fieldCount, int chunkCount) {
+    ByteBuffer body = ByteBuffer.allocate(2 * Long.BYTES + (chunkCount == 0 ? 0 : Integer.BYTES));
+    body.putLong(hashId).putLong(fieldCount);
+    return (chunkCount == 0 ? body : body.putInt(chunkCount)).array();
   }
 
   static byte[] encodeRow(byte encoding, long version, long expiryTime, byte[] body) {

@@ -13,9 +13,13 @@ import java.util.List;
  * <p>Changes are a little-endian count followed by records in the encoding of RocksDB's write
  * batches (a tag, then length-prefixed strings), which RocksDB keeps stable because it is also its
  * log format. A follower therefore applies an entry without decoding it.
+ *
+ * <p>An entry has version 2 if it writes a chunk of a large value, and otherwise version 1. A build
+ * that knows only version 1 thus follows a newer leader for as long as it can read every record.
  */
 public final class EntryPayload {
-  static final byte FORMAT_VERSION = 1;
+  static final byte BASE_FORMAT_VERSION = 1;
+  static final byte CHUNK_FORMAT_VERSION = 2;
   static final byte KIND_CHANGES = 1;
   static final byte KIND_DIGEST_MARKER = 2;
   static final int CHANGES_OFFSET = 2 + Integer.BYTES;
@@ -42,15 +46,23 @@ public final class EntryPayload {
    */
   static byte readKind(byte[] payload) throws IOException {
     if (payload.length < CHANGES_OFFSET
-        || payload[0] != FORMAT_VERSION
+        || !isKnownVersion(payload[0])
         || (payload[1] != KIND_CHANGES && payload[1] != KIND_DIGEST_MARKER)) {
       throw new IOException(
           "a log entry has the unknown header "
               + HexFormat.of().formatHex(payload, 0, Math.min(2, payload.length))
-              + "; this build reads format version "
-              + FORMAT_VERSION);
+              + "; this build reads format versions up to "
+              + CHUNK_FORMAT_VERSION);
     }
     return payload[1];
+  }
+
+  static boolean isKnownVersion(byte version) {
+    return version == BASE_FORMAT_VERSION || version == CHUNK_FORMAT_VERSION;
+  }
+
+  static byte readFormatVersion(byte[] payload) {
+    return payload[0];
   }
 
   static int readChangeCount(byte[] payload) {
@@ -59,12 +71,16 @@ public final class EntryPayload {
 
   private static byte[] encode(byte kind, List<RowChange> changes) {
     int length = CHANGES_OFFSET;
+    byte version = BASE_FORMAT_VERSION;
     for (RowChange change : changes) {
       length += change.getEncodedSize();
+      if (change.tag() == TAG_PUT && change.key().bytes()[0] == RowFamily.CHUNK.getPrefix()) {
+        version = CHUNK_FORMAT_VERSION;
+      }
     }
     byte[] payload = new byte[length];
     ByteBuffer target = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
-    target.put(FORMAT_VERSION).put(kind).putInt(changes.size());
+    target.put(version).put(kind).putInt(changes.size());
     for (RowChange change : changes) {
       change.encode(target);
     }

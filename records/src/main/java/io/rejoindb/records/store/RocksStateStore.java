@@ -46,20 +46,20 @@ public final class RocksStateStore implements StateStore {
   /** The highest RocksDB sequence number that any reader may have seen. */
   private final AtomicLong visibleSequence;
 
-  private volatile AppliedState appliedState;
+  private volatile AppliedStateRow appliedRow;
   private volatile boolean isClosing;
 
   RocksStateStore(
       Function<String, Path> pathResolver,
       RocksDB database,
       RocksOptions options,
-      AppliedState appliedState,
+      AppliedStateRow appliedRow,
       RowCache cache,
       StoreListener listener) {
     this.pathResolver = pathResolver;
     this.database = database;
     this.options = options;
-    this.appliedState = appliedState;
+    this.appliedRow = appliedRow;
     source = new RowSource(database, cache, new GapIndex(database));
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
@@ -69,11 +69,11 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public AppliedState getAppliedState() {
-    return appliedState;
+    return appliedRow.state();
   }
 
   public LogIndex getAppliedIndex() {
-    return appliedState.position().index();
+    return getAppliedState().position().index();
   }
 
   @Override
@@ -101,8 +101,8 @@ public final class RocksStateStore implements StateStore {
   }
 
   private void applyBatch(List<LogEntry> entries, boolean endsWithMarker) throws IOException {
-    AppliedState nextState = appliedState.advance(entries);
-    byte[] encoded = encodeBatch(entries, AppliedStateRow.createChange(nextState));
+    AppliedStateRow nextRow = appliedRow.advance(entries);
+    byte[] encoded = encodeBatch(entries, nextRow.createChange());
     try {
       source.writeBatch(writeOptions, encoded, BATCH_HEADER_SIZE);
       publishSequence(database.getLatestSequenceNumber());
@@ -110,9 +110,9 @@ public final class RocksStateStore implements StateStore {
       throw RocksFailures.translate(failure);
     }
     if (endsWithMarker) {
-      digests.addMarker(nextState.position().index());
+      digests.addMarker(nextRow.state().position().index());
     }
-    appliedState = nextState;
+    appliedRow = nextRow;
     listener.onApplied();
     tuner.recordWrite(encoded.length);
   }
@@ -216,7 +216,7 @@ public final class RocksStateStore implements StateStore {
   @Override
   public LogIndex getFlushedIndex() throws IOException {
     try {
-      return AppliedStateRow.read(database, flushedOptions).position().index();
+      return AppliedStateRow.read(database, flushedOptions).state().position().index();
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }

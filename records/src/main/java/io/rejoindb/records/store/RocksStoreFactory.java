@@ -76,7 +76,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
     RocksStateStore store = null;
     try (ReadOptions readOptions = new ReadOptions()) {
       database = RocksDB.open(options.getOptions(), pathResolver.apply(directory).toString());
-      AppliedState state = AppliedStateRow.read(database, readOptions);
+      AppliedStateRow state = AppliedStateRow.read(database, readOptions);
       store =
           new RocksStateStore(
               pathResolver, database, options, state, new RowCache(maxRowCacheBytes), listener);
@@ -116,7 +116,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
           verifyFile(disk, Disk.join(directory, name));
         }
       }
-      return AppliedStateRow.read(database, readOptions);
+      return AppliedStateRow.read(database, readOptions).state();
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }

@@ -6,6 +6,10 @@ import java.nio.ByteBuffer;
 public enum RowFamily {
   /** The applied log position and membership. */
   APPLIED_STATE('a'),
+  /** The chunks of large values. */
+  CHUNK('c'),
+  /** One row for each field whose value is in chunks. */
+  CHUNKED_FIELD('d'),
   /** One row for each field of a large hash. */
   FIELD('f'),
   /** The keyspace's counters and clock. */

@@ -1,0 +1,146 @@
+package io.rejoindb.records.keyspace;
+
+import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowOverlay;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Writes and deletes the chunks of large values.
+ *
+ * <p>The large arguments of one request can be <em>staged</em>: their chunks go into earlier log
+ * entries than the request, whose own entry then holds only references. No read can reach a staged
+ * value. The row {@link RowKeys#STAGED_VALUES} lists those that nothing refers to, so that they are
+ * deleted after the request, or else by the next leader.
+ */
+public final class ChunkWriter {
+  private final RowOverlay overlay;
+  private final KeyspaceMetadata metadata;
+  private final IntConsumer writtenBytesCounter;
+  private final IdentityHashMap<byte[], ChunkedValue> stagedValuesByArgument =
+      new IdentityHashMap<>();
+  private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
+
+  @SuppressWarnings("ArrayRecordComponent") // The array is only read, and never compared.
+  private record PendingChunk(ChunkedValue value, int index, byte[] argument) {}
+
+  /** {@code writtenBytesCounter} counts a staged value against the limit of its request. */
+  ChunkWriter(RowOverlay overlay, KeyspaceMetadata metadata, IntConsumer writtenBytesCounter) {
+    this.overlay = overlay;
+    this.metadata = metadata;
+    this.writtenBytesCounter = writtenBytesCounter;
+  }
+
+  /** Starts to stage {@code arguments}. No other value may be staged. */
+  public void beginStaging(List<byte[]> arguments) {
+    List<ChunkedValue> values = new ArrayList<>();
+    for (byte[] argument : arguments) {
+      ChunkedValue value = new ChunkedValue(++metadata.lastVersion, argument.length);
+      values.add(value);
+      stagedValuesByArgument.put(argument, value);
+      for (int index = 0; index < value.getChunkCount(); index++) {
+        pendingChunks.add(new PendingChunk(value, index, argument));
+      }
+    }
+    writeUnreferencedValues(values);
+  }
+
+  /** Adds the next chunk, if there is one, to the open entry. Returns whether all are staged. */
+  public boolean stageNextChunk() {
+    PendingChunk chunk = pendingChunks.poll();
+    if (chunk != null) {
+      int start = chunk.index * CHUNK_BYTES;
+      int end = Math.min(start + CHUNK_BYTES, chunk.argument.length);
+      overlay.putRow(
+          chunk.value.getChunkKey(chunk.index), Arrays.copyOfRange(chunk.argument, start, end));
+    }
+    return pendingChunks.isEmpty();
+  }
+
+  /** Deletes the staged values that nothing refers to, those of an earlier leader too. */
+  public void endStaging() {
+    List<ChunkedValue> unreferencedValues = readUnreferencedValues();
+    if (!unreferencedValues.isEmpty()) {
+      unreferencedValues.forEach(this::deleteValue);
+      writeUnreferencedValues(List.of());
+    }
+    forgetStagedValues();
+  }
+
+  /** Stores {@code content}, without writing a chunk if that very array has been staged. */
+  ChunkedValue writeValue(byte[] content) {
+    ChunkedValue staged = stagedValuesByArgument.get(content);
+    if (staged != null && pendingChunks.isEmpty()) {
+      // Only the row records the use, so a rollback undoes it.
+      List<ChunkedValue> unreferencedValues = readUnreferencedValues();
+      if (unreferencedValues.remove(staged)) {
+        writeUnreferencedValues(unreferencedValues);
+        writtenBytesCounter.accept(content.length);
+        return staged;
+      }
+    }
+    return writeRange(new ChunkedValue(++metadata.lastVersion, 0), 0, content);
+  }
+
+  /** Overwrites or extends {@code value}, fills a gap with zeros, and returns the new reference. */
+  ChunkedValue writeRange(ChunkedValue value, int offset, byte[] part) {
+    int endOffset = offset + part.length;
+    ChunkedValue result = new ChunkedValue(value.id(), Math.max(value.length(), endOffset));
+    int firstIndex = Math.min(offset, value.length()) / CHUNK_BYTES;
+    for (int index = firstIndex; index < ChunkedValue.countChunks(endOffset); index++) {
+      int length = Math.min(CHUNK_BYTES, result.length() - index * CHUNK_BYTES);
+      byte[] chunk =
+          index < value.getChunkCount()
+              ? Arrays.copyOf(value.readChunk(overlay, index), length)
+              : new byte[length];
+      ChunkedValue.copyOverlap(part, offset, chunk, index * CHUNK_BYTES);
+      overlay.putRow(result.getChunkKey(index), chunk);
+    }
+    return result;
+  }
+
+  void deleteValue(ChunkedValue value) {
+    for (int index = 0; index < value.getChunkCount(); index++) {
+      overlay.deleteRow(value.getChunkKey(index));
+    }
+  }
+
+  /** Deletes staged values too. Their request then writes them in its own entry. */
+  void deleteAllValues() {
+    overlay.deleteFamily(RowFamily.CHUNK);
+    forgetStagedValues();
+  }
+
+  private void forgetStagedValues() {
+    stagedValuesByArgument.clear();
+    pendingChunks.clear();
+  }
+
+  private List<ChunkedValue> readUnreferencedValues() {
+    List<ChunkedValue> values = new ArrayList<>();
+    byte[] row = overlay.getValue(RowKeys.STAGED_VALUES);
+    if (row != null) {
+      for (ByteBuffer source = ByteBuffer.wrap(row); source.hasRemaining(); ) {
+        values.add(ChunkedValue.decode(source));
+      }
+    }
+    return values;
+  }
+
+  private void writeUnreferencedValues(List<ChunkedValue> values) {
+    if (values.isEmpty()) {
+      overlay.deleteRow(RowKeys.STAGED_VALUES);
+      return;
+    }
+    ByteBuffer row = ByteBuffer.allocate(values.size() * ChunkedValue.ENCODED_SIZE);
+    values.forEach(value -> row.put(value.encode()));
+    overlay.putRow(RowKeys.STAGED_VALUES, row.array());
+  }
+}

@@ -1,0 +1,72 @@
+package io.rejoindb.records.keyspace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowReader;
+import java.nio.ByteBuffer;
+
+/**
+ * A reference to a large string or field value, whose bytes are in one row for each chunk. Every
+ * chunk but the last has {@link #CHUNK_BYTES} bytes. Exactly one row holds each reference.
+ *
+ * @param id a number that is never reused
+ */
+public record ChunkedValue(long id, int length) {
+  /** Part of the disk format. journal/large-values.md has the measurements behind it. */
+  public static final int CHUNK_BYTES = 128 << 10;
+
+  static final int ENCODED_SIZE = Long.BYTES + Integer.BYTES;
+
+  /** Returns whether a value of {@code length} bytes is written in chunks. */
+  public static boolean isLarge(long length) {
+    return length > CHUNK_BYTES;
+  }
+
+  static int countChunks(int length) {
+    return Math.ceilDiv(length, CHUNK_BYTES);
+  }
+
+  static ChunkedValue decode(ByteBuffer source) {
+    return new ChunkedValue(source.getLong(), source.getInt());
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(ENCODED_SIZE).putLong(id).putInt(length).array();
+  }
+
+  int getChunkCount() {
+    return countChunks(length);
+  }
+
+  RowKey getChunkKey(int index) {
+    return RowKeys.forChunk(id, index);
+  }
+
+  byte[] readChunk(RowReader rows, int index) {
+    return requireNonNull(
+        rows.getValue(getChunkKey(index)), () -> "chunk " + index + " of " + this + " is missing");
+  }
+
+  /** Returns {@code byteCount} bytes from {@code offset} on, which must be a non-empty range. */
+  byte[] readRange(RowReader rows, int offset, int byteCount) {
+    int firstIndex = offset / CHUNK_BYTES;
+    // Read before the allocation, which a reader of the cache would waste.
+    byte[] firstChunk = readChunk(rows, firstIndex);
+    byte[] range = new byte[byteCount];
+    copyOverlap(firstChunk, firstIndex * CHUNK_BYTES, range, offset);
+    for (int index = firstIndex + 1; index < countChunks(offset + byteCount); index++) {
+      copyOverlap(readChunk(rows, index), index * CHUNK_BYTES, range, offset);
+    }
+    return range;
+  }
+
+  /** Copies the bytes that two parts of a value, which start at the given offsets, both cover. */
+  static void copyOverlap(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
+    int start = Math.max(sourceOffset, targetOffset);
+    int end = Math.min(sourceOffset + source.length, targetOffset + target.length);
+    if (start < end) {
+      System.arraycopy(source, start - sourceOffset, target, start - targetOffset, end - start);
+    }
+  }
+}

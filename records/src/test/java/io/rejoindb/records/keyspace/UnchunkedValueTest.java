@@ -1,0 +1,67 @@
+package io.rejoindb.records.keyspace;
+
+import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowOverlay;
+import java.io.IOException;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Large values that are whole in one row, as in every store of format version 1. */
+class UnchunkedValueTest {
+  private static final byte[] KEY = {'k'};
+  private static final byte[] FIELD = {'f'};
+
+  private final byte[] value = new byte[2 * CHUNK_BYTES];
+  private RocksStateStore store;
+  private KeyspaceWriter keyspace;
+
+  @BeforeEach
+  void openKeyspace() throws IOException {
+    new Random(1).nextBytes(value);
+    store = (RocksStateStore) RocksStoreFactory.createOffline().openInMemory();
+    keyspace = new KeyspaceWriter(new RowOverlay(store.getLatestRows()), 0, TokenPolicy.DEFAULT);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void stringIsReadWholeAndSplitByItsNextWrite() {
+    keyspace.putRecordRow(
+        RowKeys.forRecord(KEY), null, StoredRecord.STRING, StoredRecord.NO_EXPIRY, value);
+    assertThat(findRecord().copyString()).isEqualTo(value);
+
+    value[5]++;
+    keyspace.writeRange(KEY, findRecord(), 5, new byte[] {value[5]});
+    assertThat(findRecord().isChunked()).isTrue();
+    assertThat(findRecord().copyString()).isEqualTo(value);
+  }
+
+  @Test
+  void hashAtItsChunkLimitKeepsAFurtherValueInTheFieldRow() {
+    int chunkCount = HashEditor.MAX_CHUNK_COUNT - 1;
+    byte[] body = StoredRecord.encodeLargeHashBody(keyspace.allocateVersion(), 1, chunkCount);
+    keyspace.putRecordRow(
+        RowKeys.forRecord(KEY), null, StoredRecord.LARGE_HASH, StoredRecord.NO_EXPIRY, body);
+
+    HashEditor hash = keyspace.editHash(KEY);
+    hash.putField(FIELD, value);
+    hash.save();
+
+    assertThat(findRecord().getLargeHashChunkCount()).isEqualTo(chunkCount);
+    assertThat(keyspace.openHash(KEY).getValue(FIELD)).isEqualTo(value);
+  }
+
+  private StoredRecord findRecord() {
+    return requireNonNull(keyspace.findRecord(KEY));
+  }
+}
