@@ -17,6 +17,7 @@ import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership, won by an election or by a recovery. */
@@ -26,6 +27,7 @@ final class Leader {
   private final Term term;
   private final LogIndex firstIndex;
   private final long startTime;
+  private long quorumLossTime = Timers.NEVER;
   private final ProgressTable followers;
   private final Replicator replicator;
   private final WitnessReplicator witnessReplicator;
@@ -102,7 +104,7 @@ final class Leader {
   /** Returns false if the leader has lost its quorum and must step down. */
   boolean review() {
     followers.review();
-    if (!hasLiveQuorum() && context.timers.isDue(startTime + context.timing.electionTimeout())) {
+    if (hasLostQuorum()) {
       return false;
     }
     replicator.review();
@@ -177,6 +179,19 @@ final class Leader {
 
   private boolean isRecoveryUncommitted() {
     return followers.getLatestMembership().index().equals(firstIndex) && !hasCommitted();
+  }
+
+  /** A follower counts as alive for an election timeout, so only the extension is added here. */
+  private boolean hasLostQuorum() {
+    if (hasLiveQuorum()) {
+      quorumLossTime = Timers.NEVER;
+      return false;
+    }
+    long electionTimeout = context.timing.electionTimeout();
+    quorumLossTime =
+        Math.min(quorumLossTime, Math.max(context.timers.now(), startTime + electionTimeout));
+    return context.timers.isDue(
+        quorumLossTime + context.silenceTimeout.getNanos() - electionTimeout);
   }
 
   private boolean hasLiveQuorum() {

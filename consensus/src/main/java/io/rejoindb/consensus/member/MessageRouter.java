@@ -51,6 +51,7 @@ public final class MessageRouter {
     if (context.isStopped() || !context.peers.recordContact(sender)) {
       return;
     }
+    context.leaderContact.recordMessageFrom(sender);
     switch (envelope.message()) {
       case Message.Probe probe -> member.announcer.announceTo(sender, probe.probeNumber());
       case Message.Announcement announcement -> onAnnouncement(sender, announcement);

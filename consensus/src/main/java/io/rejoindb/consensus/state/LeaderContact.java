@@ -1,30 +1,44 @@
 package io.rejoindb.consensus.state;
 
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.model.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** The leader that this process hears from, which may be itself. */
 public final class LeaderContact {
   private final Peer self;
   private final Timers timers;
-  private final Timing timing;
+  private final SilenceTimeout timeout;
   private @Nullable Peer leader;
   private long lastContactTime = Timers.LONG_AGO;
   private long lossTime;
 
-  LeaderContact(Peer self, Timers timers, Timing timing) {
+  /** The last leader that timed out, until it is heard again. */
+  private @Nullable Peer suspect;
+
+  private long suspectContactTime;
+
+  LeaderContact(Peer self, Timers timers, SilenceTimeout timeout) {
     this.self = self;
     this.timers = timers;
-    this.timing = timing;
+    this.timeout = timeout;
   }
 
   public void recordContact(Peer currentLeader) {
     if (!currentLeader.equals(leader)) {
       leader = currentLeader;
       timers.requestReview();
+    } else {
+      timeout.recordSilence(timers.now() - lastContactTime);
     }
     lastContactTime = timers.now();
+  }
+
+  /** Notices that a leader which timed out was only slow. */
+  public void recordMessageFrom(Peer sender) {
+    if (suspect != null && suspect.equals(sender)) {
+      suspect = null;
+      timeout.recordSilence(timers.now() - suspectContactTime);
+    }
   }
 
   /** Forgets the leader: it has disconnected, stepped down or been overtaken by a later term. */
@@ -36,11 +50,11 @@ public final class LeaderContact {
     }
   }
 
-  /** Returns the leader, or null if none was heard within the election timeout. */
+  /** Returns the leader, or null if none was heard within the {@link SilenceTimeout}. */
   public @Nullable Peer findLeader() {
-    if (leader != null
-        && !isSelfLeading()
-        && timers.isDue(lastContactTime + timing.electionTimeout())) {
+    if (leader != null && !isSelfLeading() && timers.isDue(lastContactTime + timeout.getNanos())) {
+      suspect = leader;
+      suspectContactTime = lastContactTime;
       clearLeader();
     }
     return leader;

@@ -33,6 +33,7 @@ public final class ReplicaContext {
   public final WriteTracker writes;
   public final PersistentState state;
   public final PeerTable peers;
+  public final SilenceTimeout silenceTimeout;
   public final LeaderContact leaderContact;
   public final DeclarationTable declarations = new DeclarationTable();
 
@@ -57,7 +58,8 @@ public final class ReplicaContext {
         ownsVolume() ? foundState : foundState.withNewGeneration(GenerationId.draw(ports.random()));
     this.state = new PersistentState(initialState, ownsVolume(), ports.storage(), writes, timers);
     this.peers = new PeerTable(timers, timing);
-    this.leaderContact = new LeaderContact(identity.self(), timers, timing);
+    this.silenceTimeout = new SilenceTimeout(timers, timing);
+    this.leaderContact = new LeaderContact(identity.self(), timers, silenceTimeout);
     openedGenerations.add(getGeneration());
   }
 
@@ -125,6 +127,7 @@ public final class ReplicaContext {
   public void promiseTerm(Term term, @Nullable GenerationId coordinator) {
     GenerationId generation = GenerationId.draw(ports.random());
     openedGenerations.add(generation);
+    silenceTimeout.recordRecovery();
     enterTerm(
         state
             .getCurrent()

@@ -1,0 +1,55 @@
+package io.rejoindb.consensus.state;
+
+import io.rejoindb.consensus.model.Timing;
+
+/**
+ * How long a connected leader, or its quorum, may be silent. It is the election timeout, extended
+ * for a while when the machines are probably short of CPU: there an election only replaces one slow
+ * leader by a colder one.
+ */
+public final class SilenceTimeout {
+  private static final int MAX_ELECTION_TIMEOUT_COUNT = 4;
+  private static final int EXTENSION_WARM_UP_COUNT = 3;
+  private static final int MARGIN_FACTOR = 3;
+
+  private final Timers timers;
+  private final Timing timing;
+  private long extendedTimeout;
+  private long extensionEndTime = Timers.LONG_AGO;
+
+  SilenceTimeout(Timers timers, Timing timing) {
+    this.timers = timers;
+    this.timing = timing;
+  }
+
+  public long getNanos() {
+    return timers.now() < extensionEndTime ? extendedTimeout : timing.electionTimeout();
+  }
+
+  /** After a recovery, every JVM is usually cold and every client has a backlog. */
+  void recordRecovery() {
+    extendTo(getMaximum());
+  }
+
+  /**
+   * Records a silence that a live leader has ended. One beyond the maximum was an outage, which a
+   * longer timeout would only have prolonged.
+   */
+  void recordSilence(long duration) {
+    if (2 * duration > timing.electionTimeout() + timing.heartbeatInterval()
+        && duration < getMaximum()) {
+      extendTo(Math.min(MARGIN_FACTOR * duration, getMaximum()));
+    }
+  }
+
+  private void extendTo(long timeout) {
+    if (timeout >= getNanos()) {
+      extendedTimeout = timeout;
+      extensionEndTime = timers.now() + EXTENSION_WARM_UP_COUNT * timing.warmUpTime();
+    }
+  }
+
+  private long getMaximum() {
+    return MAX_ELECTION_TIMEOUT_COUNT * timing.electionTimeout();
+  }
+}
