@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class TopologyLoader {
   private static final byte[][] SLOTS_REQUEST = Arguments.encodeAll("CLUSTER", "SLOTS");
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A reply grows with the cluster, so this bounds the bytes per second of repeated loads. */
+  private static final long INTERVAL_NANOS_PER_MEMBER = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long TIMEOUT_SECONDS = 3;
   private static final int SEED_SAMPLE_SIZE = 3;
 
@@ -38,7 +42,9 @@ final class TopologyLoader {
   /** Starts a load, unless one has started recently. */
   void requestLoad() {
     long nowNanos = System.nanoTime();
-    if (isSupplierRunning || nowNanos - lastStartNanos < MIN_INTERVAL_NANOS) {
+    long intervalNanos =
+        Math.max(MIN_INTERVAL_NANOS, knownMembers.size() * INTERVAL_NANOS_PER_MEMBER);
+    if (isSupplierRunning || nowNanos - lastStartNanos < intervalNanos) {
       return;
     }
     lastStartNanos = nowNanos;
