@@ -13,10 +13,12 @@ import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.ExitCleanup;
 import io.rejoindb.testbed.load.LoadOptions;
 import io.rejoindb.testbed.report.LatencyPlot;
+import io.rejoindb.testbed.report.MeasurementFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,12 @@ public final class BenchOptions {
       description = "Checked but unmeasured load before the measurement (default: 10s).")
   Duration warmUp = Duration.ofSeconds(10);
 
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "Warm up until this time instead, such as 2027-01-07T12:00:00Z.")
+  @Nullable Instant startTime;
+
   @Mixin TrafficOptions traffic;
 
   @Option(
@@ -83,6 +91,12 @@ public final class BenchOptions {
 
   @Option(names = "--plot", paramLabel = "FILE", description = "Write latency over time as SVG.")
   @Nullable Path plotFile;
+
+  @Option(
+      names = "--measurements",
+      paramLabel = "FILE",
+      description = "Write the histograms, to merge them with those of other generators.")
+  @Nullable Path measurementFile;
 
   @Option(names = "--keep", description = "Keep the logs, volumes and history.")
   boolean keepsFiles;
@@ -118,6 +132,9 @@ public final class BenchOptions {
 
   private void printResult(String systemName, BenchResult result) throws IOException {
     report.printReport(result.toJson(), result.toText());
+    if (measurementFile != null) {
+      MeasurementFile.write(measurementFile, result.report().statistics().measurements());
+    }
     if (plotFile != null) {
       String title = systemName + ": " + scenario;
       Files.writeString(plotFile, LatencyPlot.render(title, result.report().statistics()), UTF_8);
@@ -143,6 +160,7 @@ public final class BenchOptions {
           traffic
               .createBuilder(scenario, groupCount)
               .warmUp(warmUp)
+              .startTime(startTime)
               .seriesInterval(
                   interval.compareTo(MIN_SERIES_INTERVAL) > 0 ? interval : MIN_SERIES_INTERVAL)
               .build();
@@ -169,6 +187,7 @@ public final class BenchOptions {
     }
     checkParentExists(historyFile);
     checkParentExists(plotFile);
+    checkParentExists(measurementFile);
   }
 
   private static void checkParentExists(@Nullable Path file) {

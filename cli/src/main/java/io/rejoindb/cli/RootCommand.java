@@ -63,6 +63,7 @@ public final class RootCommand {
           SchedulerCommand.class,
           BenchCommand.class,
           CheckCommand.class,
+          MergeCommand.class,
           CreateAotCacheCommand.class);
 
   @Option(

@@ -3,6 +3,7 @@ package io.rejoindb.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.config.Quantities;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.testbed.bench.Scenario;
 import io.rejoindb.testbed.load.KeyDistribution;
 import io.rejoindb.testbed.load.LoadOptions;
@@ -64,6 +65,9 @@ final class TrafficOptions {
       description = "Keys, or order and shipment partitions (default: ${DEFAULT-VALUE}).")
   int keysPerGroup = LoadOptions.DEFAULT_KEYS_PER_GROUP;
 
+  @Option(names = "--only-group", paramLabel = "ID", description = "Use only this group's keys.")
+  @Nullable Integer onlyGroup;
+
   @Option(
       names = "--key-space",
       paramLabel = "NAME",
@@ -79,6 +83,11 @@ final class TrafficOptions {
   @Option(names = "--preload", description = "Write every key once before the traffic starts.")
   boolean preload;
 
+  @Option(
+      names = "--read-all-keys",
+      description = "Read back every key at the end, also those that only other runs wrote.")
+  boolean readsAllKeys;
+
   /** Returns the options; invalid ones cause an {@link IllegalArgumentException}. */
   LoadOptions.Builder createBuilder(Scenario scenario, int groupCount) {
     return LoadOptions.builder()
@@ -87,12 +96,14 @@ final class TrafficOptions {
         .distribution(requireNonNullElse(distribution, scenario.getDefaultDistribution()))
         .zipfExponent(zipfExponent)
         .keysPerGroup(keysPerGroup)
+        .onlyGroup(onlyGroup == null ? null : new GroupId(onlyGroup))
         .keySpace(keySpace)
         .valueSizes(
             valueSize == null
                 ? ValueSizes.MIXED
                 : new ValueSizes.Fixed(Quantities.parseByteCount(valueSize)))
-        .preload(preload);
+        .preload(preload)
+        .readsAllKeys(readsAllKeys);
   }
 
   private Pacing createPacing(Pacing.OpenLoop defaults) {

@@ -93,9 +93,10 @@ public final class CheckedLoad implements AutoCloseable {
       if (options.preload()) {
         load.preloadKeys();
       }
-      if (options.warmUp().isPositive()) {
+      Duration warmUp = options.computeWarmUp();
+      if (warmUp.isPositive()) {
         load.changePacing(options.pacing());
-        Thread.sleep(options.warmUp());
+        Thread.sleep(warmUp);
         load.startPhase(FIRST_PHASE);
       } else {
         load.startPhase(FIRST_PHASE);
@@ -160,8 +161,8 @@ public final class CheckedLoad implements AutoCloseable {
    */
   public void readBack(Duration retryTimeout) throws InterruptedException {
     stop();
-    BitSet unreadKeys =
-        sweepKeys(requests.getWrittenKeys(), requests::createReadBack, retryTimeout);
+    BitSet keySet = options.readsAllKeys() ? listAllKeys() : requests.getWrittenKeys();
+    BitSet unreadKeys = sweepKeys(keySet, requests::createReadBack, retryTimeout);
     long nowNanos = HistoryClock.getNanos();
     unreadKeys.stream()
         .forEach(index ->
@@ -197,10 +198,14 @@ public final class CheckedLoad implements AutoCloseable {
     }
   }
 
-  private void preloadKeys() throws IOException, InterruptedException {
+  private BitSet listAllKeys() {
     var allKeys = new BitSet();
     allKeys.set(0, keys.keyCount());
-    BitSet failedKeys = sweepKeys(allKeys, requests::createWrite, PRELOAD_RETRY_TIMEOUT);
+    return allKeys;
+  }
+
+  private void preloadKeys() throws IOException, InterruptedException {
+    BitSet failedKeys = sweepKeys(listAllKeys(), requests::createWrite, PRELOAD_RETRY_TIMEOUT);
     if (!failedKeys.isEmpty()) {
       throw new IOException(
           "the preload could not write %d of %d keys"
@@ -225,6 +230,7 @@ public final class CheckedLoad implements AutoCloseable {
     return new KeySpace(
         Objects.requireNonNullElse(options.keySpace(), defaultName),
         options.computeKeyCount(layout.groupCount()),
-        layout);
+        layout,
+        options.onlyGroup());
   }
 }

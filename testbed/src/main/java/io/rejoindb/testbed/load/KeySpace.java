@@ -3,8 +3,11 @@ package io.rejoindb.testbed.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.HashSlots;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the keys of a run: key index 42 of the key space {@code a} has the tag {@code
@@ -19,11 +22,22 @@ final class KeySpace {
   private final int keyCount;
   private final ClusterLayout layout;
 
-  KeySpace(String name, int keyCount, ClusterLayout layout) {
+  /** The number in the tag of each key index, or null if it is the index itself. */
+  private final int @Nullable [] tagNumbers;
+
+  /** With {@code onlyGroup}, tags that belong to other groups are skipped. */
+  KeySpace(String name, int keyCount, ClusterLayout layout, @Nullable GroupId onlyGroup) {
     tagTemplate = ("{" + name + ":" + "0".repeat(INDEX_DIGIT_COUNT) + "}").getBytes(UTF_8);
     keyIdPrefix = (long) name.hashCode() << Integer.SIZE;
     this.keyCount = keyCount;
     this.layout = layout;
+    tagNumbers =
+        onlyGroup == null
+            ? null
+            : IntStream.range(0, Integer.MAX_VALUE)
+                .filter(number -> getGroupOfTag(number) == onlyGroup.value())
+                .limit(keyCount)
+                .toArray();
   }
 
   int keyCount() {
@@ -34,9 +48,9 @@ final class KeySpace {
     return layout;
   }
 
-  /** Returns the key's number in histories and in its values. The low half is {@code index}. */
+  /** Returns the key's number in histories and in its values. The low half is its tag's. */
   long getKeyId(int index) {
-    return keyIdPrefix | index;
+    return keyIdPrefix | getTagNumber(index);
   }
 
   byte[] createKey(int index) {
@@ -44,18 +58,30 @@ final class KeySpace {
   }
 
   byte[] createKey(int index, byte[] suffix) {
+    return formatKey(getTagNumber(index), suffix);
+  }
+
+  int getGroup(int index) {
+    return getGroupOfTag(getTagNumber(index));
+  }
+
+  private int getTagNumber(int index) {
+    return tagNumbers == null ? index : tagNumbers[index];
+  }
+
+  private byte[] formatKey(int tagNumber, byte[] suffix) {
     byte[] key = Arrays.copyOf(tagTemplate, tagTemplate.length + suffix.length);
     int position = tagTemplate.length - 2;
-    for (int remaining = index; remaining != 0; remaining >>>= 4) {
+    for (int remaining = tagNumber; remaining != 0; remaining >>>= 4) {
       key[position--] = (byte) Character.forDigit(remaining & 0xf, 16);
     }
     System.arraycopy(suffix, 0, key, tagTemplate.length, suffix.length);
     return key;
   }
 
-  int getGroup(int index) {
+  private int getGroupOfTag(int tagNumber) {
     return layout.groupCount() == 1
         ? 0
-        : layout.getGroupOfSlot(HashSlots.computeSlot(createKey(index))).value();
+        : layout.getGroupOfSlot(HashSlots.computeSlot(formatKey(tagNumber, NO_SUFFIX))).value();
   }
 }

@@ -1,6 +1,8 @@
 package io.rejoindb.testbed.load;
 
+import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keySpace the prefix of all keys, or null for the workload's default
  * @param keysPerGroup the number of keys or partitions, divided by the number of groups
+ * @param onlyGroup the group that owns all keys, or null to spread them over all groups
  * @param preload whether to write every key once before the traffic starts
+ * @param readsAllKeys whether the read-back includes keys that this run has not written
  * @param warmUp how long the traffic runs, recorded and checked, before it is measured
+ * @param startTime when the measurement starts; if not null, it replaces {@code warmUp}
  * @param seriesInterval the resolution of the time series
  */
 public record LoadOptions(
@@ -18,11 +23,14 @@ public record LoadOptions(
     Pacing pacing,
     @Nullable String keySpace,
     int keysPerGroup,
+    @Nullable GroupId onlyGroup,
     KeyDistribution distribution,
     double zipfExponent,
     ValueSizes valueSizes,
     boolean preload,
+    boolean readsAllKeys,
     Duration warmUp,
+    @Nullable Instant startTime,
     Duration seriesInterval) {
 
   public static final int DEFAULT_KEYS_PER_GROUP = 1_000;
@@ -67,12 +75,21 @@ public record LoadOptions(
 
   /** Returns the total number of keys, or throws {@link IllegalArgumentException} if too large. */
   public int computeKeyCount(int groupCount) {
+    if (onlyGroup != null && onlyGroup.value() >= groupCount) {
+      throw new IllegalArgumentException(
+          "the group must be below %d, but is %s".formatted(groupCount, onlyGroup));
+    }
     long keyCount = (long) keysPerGroup * groupCount;
     if (keyCount > MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "the number of keys must be at most %d, but is %d".formatted(MAX_KEY_COUNT, keyCount));
     }
-    return (int) keyCount;
+    return onlyGroup == null ? (int) keyCount : keysPerGroup;
+  }
+
+  /** Returns how long the warm-up lasts from now. */
+  Duration computeWarmUp() {
+    return startTime == null ? warmUp : Duration.between(Instant.now(), startTime);
   }
 
   /** Returns a builder for the order workload at one group's rate, with Zipf-distributed keys. */
@@ -89,7 +106,10 @@ public record LoadOptions(
     private KeyDistribution distribution = KeyDistribution.ZIPF;
     private double zipfExponent = DEFAULT_ZIPF_EXPONENT;
     private ValueSizes valueSizes = ValueSizes.MIXED;
+    private @Nullable GroupId onlyGroup;
+    private @Nullable Instant startTime;
     private boolean preload;
+    private boolean readsAllKeys;
     private Duration warmUp = Duration.ZERO;
     private Duration seriesInterval = Duration.ofSeconds(1);
 
@@ -120,6 +140,16 @@ public record LoadOptions(
       return this;
     }
 
+    public Builder onlyGroup(@Nullable GroupId onlyGroup) {
+      this.onlyGroup = onlyGroup;
+      return this;
+    }
+
+    public Builder startTime(@Nullable Instant startTime) {
+      this.startTime = startTime;
+      return this;
+    }
+
     public Builder distribution(KeyDistribution distribution) {
       this.distribution = distribution;
       return this;
@@ -140,6 +170,11 @@ public record LoadOptions(
       return this;
     }
 
+    public Builder readsAllKeys(boolean readsAllKeys) {
+      this.readsAllKeys = readsAllKeys;
+      return this;
+    }
+
     public Builder warmUp(Duration warmUp) {
       this.warmUp = warmUp;
       return this;
@@ -156,11 +191,14 @@ public record LoadOptions(
           pacing,
           keySpace,
           keysPerGroup,
+          onlyGroup,
           distribution,
           zipfExponent,
           valueSizes,
           preload,
+          readsAllKeys,
           warmUp,
+          startTime,
           seriesInterval);
     }
   }

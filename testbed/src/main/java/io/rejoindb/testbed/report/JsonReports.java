@@ -82,6 +82,7 @@ public final class JsonReports {
     json.put("write_p99_ms", round(group.writes().p99Millis()));
     json.put("read_p99_ms", round(group.reads().p99Millis()));
     json.put("longest_write_stall_ms", round(group.longestWriteStallMillis()));
+    json.put("longest_write_stall_end_time", group.longestWriteStallEndTime().toString());
     return json;
   }
 

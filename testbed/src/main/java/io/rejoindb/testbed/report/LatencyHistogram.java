@@ -1,5 +1,9 @@
 package io.rejoindb.testbed.report;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.HdrHistogram.Histogram;
 
 /** Latencies in which a failure counts as infinitely slow. Not thread-safe. */
@@ -25,6 +29,22 @@ final class LatencyHistogram {
   void add(LatencyHistogram other) {
     micros.add(other.micros);
     failureCount += other.failureCount;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    ByteBuffer encoded = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+    int length = micros.encodeIntoByteBuffer(encoded);
+    output.writeLong(failureCount);
+    output.writeInt(length);
+    output.write(encoded.array(), 0, length);
+  }
+
+  /** Adds a histogram that {@link #writeTo} wrote. */
+  void addFrom(DataInput input) throws IOException {
+    failureCount += input.readLong();
+    byte[] encoded = new byte[input.readInt()];
+    input.readFully(encoded);
+    micros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(encoded), 0));
   }
 
   LatencySummary summarize() {

@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,43 +93,31 @@ public final class LoadRecorder {
         samples
             .groups
             .get(group)
-            .recordStall(stallTrackers.get(group).getCurrentStallNanos(nowNanos));
+            .recordStall(stallTrackers.get(group).getCurrentStallNanos(nowNanos), nowNanos);
       }
     }
-    Samples total = mergeSamples(phases);
-    return new Statistics(
-        summarize("total", phases, total),
+    List<PhaseSummary> summaries =
         phases.stream()
-            .map(phase -> summarize(phase.name, List.of(phase), mergeSamples(List.of(phase))))
-            .toList(),
-        IntStream.range(0, total.intervals.size())
-            .mapToObj(index ->
-                new Statistics.Interval(
-                    index * intervalNanos / 1e9,
-                    total.intervals.get(index).writes.summarize(),
-                    total.intervals.get(index).reads.summarize()))
-            .toList(),
-        List.copyOf(events));
+            .map(phase -> PhaseSummary.create(phase.name, mergePhases(List.of(phase))))
+            .toList();
+    return mergePhases(phases).computeStatistics(summaries, List.copyOf(events));
   }
 
   private long getOriginNanos() {
     return phases.getFirst().startNanos;
   }
 
-  private static Samples mergeSamples(List<Phase> phases) {
+  private Measurements mergePhases(List<Phase> phases) {
     var merged = new Samples();
-    phases.forEach(phase -> phase.allThreadSamples.forEach(merged::add));
-    return merged;
-  }
-
-  private PhaseSummary summarize(String name, List<Phase> phases, Samples samples) {
-    return PhaseSummary.create(
-        name,
-        phases.stream().mapToLong(phase -> phase.durationNanos).sum() / 1e9,
+    phases.forEach(phase -> phase.allThreadSamples.forEach(samples -> merged.add(samples, 0)));
+    return new Measurements(
+        stallTrackers.size(),
+        intervalNanos,
+        phases.isEmpty() ? 0 : phases.getFirst().startNanos,
+        phases.stream().mapToLong(phase -> phase.durationNanos).sum(),
         phases.stream().mapToLong(phase -> phase.writeCount).sum(),
         phases.stream().mapToLong(phase -> phase.readCount).sum(),
-        stallTrackers.size(),
-        samples);
+        merged);
   }
 
   /** A request that awaits its result. */
@@ -159,7 +146,7 @@ public final class LoadRecorder {
       if (phase != null) {
         Samples samples = phase.getThreadSamples();
         samples.groups.get(group).getHistogram(isWrite).recordLatency(latencyNanos);
-        samples.groups.get(group).recordStall(stallNanos);
+        samples.groups.get(group).recordStall(stallNanos, nowNanos);
         getIntervalHistogram(phase, samples).recordLatency(latencyNanos);
         samples.conditionFailedCount += outcome == Outcome.CONDITION_FAILED ? 1 : 0;
       }

@@ -1,5 +1,6 @@
 package io.rejoindb.testbed.report;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,20 +25,24 @@ public record PhaseSummary(
     Map<String, Long> failureCountsByReason,
     List<Group> groups) {
 
-  /** The measurements of one replica group. */
+  /**
+   * The measurements of one replica group.
+   *
+   * @param longestWriteStallEndTime when the group acknowledged a write again, or the run ended
+   */
   public record Group(
-      int id, LatencySummary writes, LatencySummary reads, double longestWriteStallMillis) {}
+      int id,
+      LatencySummary writes,
+      LatencySummary reads,
+      double longestWriteStallMillis,
+      Instant longestWriteStallEndTime) {}
 
-  static PhaseSummary create(
-      String name,
-      double seconds,
-      long writeCount,
-      long readCount,
-      int groupCount,
-      Samples samples) {
+  static PhaseSummary create(String name, Measurements run) {
+    Samples samples = run.samples;
+    double seconds = run.durationNanos / 1e9;
     var allGroups = new Samples.Bucket(Samples.GROUP_DIGIT_COUNT);
     List<Group> groups = new ArrayList<>();
-    for (int id = 0; id < groupCount; id++) {
+    for (int id = 0; id < run.groupCount; id++) {
       Samples.Bucket bucket = samples.groups.get(id);
       allGroups.add(bucket);
       groups.add(
@@ -45,13 +50,14 @@ public record PhaseSummary(
               id,
               bucket.writes.summarize(),
               bucket.reads.summarize(),
-              bucket.longestStallNanos / 1e6));
+              bucket.longestStallNanos / 1e6,
+              Instant.EPOCH.plusNanos(bucket.longestStallEndNanos)));
     }
     return new PhaseSummary(
         name,
         seconds,
-        seconds == 0 ? 0 : writeCount / seconds,
-        seconds == 0 ? 0 : readCount / seconds,
+        seconds == 0 ? 0 : run.writeCount / seconds,
+        seconds == 0 ? 0 : run.readCount / seconds,
         allGroups.writes.summarize(),
         allGroups.reads.summarize(),
         samples.schedulingLag.summarize(),

@@ -29,9 +29,10 @@ final class Samples {
     failureCountsByReason.merge(hasCapacity ? reason : "other", count, Long::sum);
   }
 
-  void add(Samples other) {
-    groups.add(other.groups);
-    intervals.add(other.intervals);
+  /** Adds {@code other}, whose series starts {@code intervalOffset} intervals after this one. */
+  void add(Samples other, int intervalOffset) {
+    groups.add(other.groups, 0);
+    intervals.add(other.intervals, intervalOffset);
     schedulingLag.add(other.schedulingLag);
     other.failureCountsByReason.forEach(this::addFailures);
     conditionFailedCount += other.conditionFailedCount;
@@ -42,6 +43,7 @@ final class Samples {
     final LatencyHistogram writes;
     final LatencyHistogram reads;
     long longestStallNanos;
+    long longestStallEndNanos;
 
     Bucket(int significantDigitCount) {
       writes = new LatencyHistogram(significantDigitCount);
@@ -52,14 +54,17 @@ final class Samples {
       return isWrite ? writes : reads;
     }
 
-    void recordStall(long nanos) {
-      longestStallNanos = Math.max(longestStallNanos, nanos);
+    void recordStall(long durationNanos, long endNanos) {
+      if (durationNanos > longestStallNanos) {
+        longestStallNanos = durationNanos;
+        longestStallEndNanos = endNanos;
+      }
     }
 
     void add(Bucket other) {
       writes.add(other.writes);
       reads.add(other.reads);
-      recordStall(other.longestStallNanos);
+      recordStall(other.longestStallNanos, other.longestStallEndNanos);
     }
   }
 
@@ -88,11 +93,11 @@ final class Samples {
       return bucket;
     }
 
-    void add(BucketList other) {
+    void add(BucketList other, int offset) {
       for (int index = 0; index < other.size(); index++) {
         Bucket bucket = other.buckets.get(index);
         if (bucket != null) {
-          get(index).add(bucket);
+          get(offset + index).add(bucket);
         }
       }
     }

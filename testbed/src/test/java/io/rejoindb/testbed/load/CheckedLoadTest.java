@@ -102,6 +102,21 @@ class CheckedLoadTest {
   }
 
   @Test
+  void findsLossOfEarlierRunsDataByReadingAllKeys() throws Exception {
+    try (var server = new InMemoryServer(Fault.NONE)) {
+      runLoad(server, createOptions(WorkloadKind.KEY_VALUE).preload(true));
+      server.deleteAllRecords();
+      try (CheckedLoad load =
+          startLoad(server, createOptions(WorkloadKind.KEY_VALUE).rates(0, 1).readsAllKeys(true))) {
+        load.readBack(READ_BACK_TIMEOUT);
+        assertThat(load.check().checkResult().readBackKeyCount()).isEqualTo(2 * KEYS_PER_GROUP);
+      }
+    }
+    assertThat(HistoryChecker.check(historyFiles, Duration.ZERO).violationCounts())
+        .containsKey(Violation.Kind.LOST_WRITE);
+  }
+
+  @Test
   void acceptsWritesThatSenderRepeatsWithNewValues() throws Exception {
     try (var server = new InMemoryServer(Fault.LOST_REPLY_WITH_RETRY)) {
       LoadReport report = runLoad(server, createOptions(WorkloadKind.KEY_VALUE));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.HashSlots;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -11,7 +13,17 @@ import org.junit.jupiter.api.Test;
 
 class KeySamplerTest {
   private static final int SAMPLE_COUNT = 200_000;
-  private static final KeySpace KEYS = new KeySpace("a", 1_000, new ClusterLayout("a", 4, 5, 0));
+  private static final KeySpace KEYS =
+      new KeySpace("a", 1_000, new ClusterLayout("a", 4, 5, 0), null);
+
+  @Test
+  void confinesKeysToOneGroup() {
+    var keys = new KeySpace("a", 100, KEYS.layout(), new GroupId(2));
+
+    assertThat(IntStream.range(0, 100).map(index -> HashSlots.computeSlot(keys.createKey(index))))
+        .allMatch(slot -> KEYS.layout().getGroupOfSlot(slot).equals(new GroupId(2)));
+    assertThat(IntStream.range(0, 100).mapToLong(keys::getKeyId)).doesNotHaveDuplicates();
+  }
 
   @Test
   void followsZipfLaw() {
