@@ -1,0 +1,93 @@
+"""One machine's share of each site-wide event. Machines agree through clocks and the seed alone."""
+
+import os
+import shutil
+import signal
+import time
+
+from machine import draw_fraction, parse_name, read_addresses, run_for_each, sleep_until
+
+# The end of a round is left free, so that its last restart is over before the next round begins.
+ACTIVE_SHARE_OF_ROUND = 0.8
+SAFE_TO_STOP_INTERVAL_SECONDS = 1
+
+
+def is_damaged(name, options):
+    """Selects at most one replica of a group, which keeps an event within the fault bound."""
+    _, group, index = parse_name(name)
+    share = options.damaged_share
+    return group is not None and 0 <= draw_fraction(options.seed, "damage", group) - index * share < share
+
+
+def save_volumes(machine, options):
+    """Saves half of the volumes that this seed damages. The other half come back empty."""
+    for name in machine.list_names():
+        if is_damaged(name, options) and draw_fraction(options.seed, "save", name) < 0.5:
+            machine.save_volume(name)
+
+
+def power_on(machine, options):
+    if options.new_addresses:
+        machine.addresses = read_addresses(options.new_addresses)
+    names = [name for name in options.names or machine.list_names() if not machine.find_process_id(name)]
+    if draw_fraction(options.seed, "lost", machine.host) < options.lost_share and names:
+        machine.log_action("stay down")
+        names = []
+    for name in names:
+        if is_damaged(name, options):
+            machine.damage_volume(name)
+    sleep_until(options.at)
+
+    def start_in_order(name):
+        cluster, group, index = parse_name(name)
+        if options.ordered and group is not None and index > 0:
+            machine.wait_for_probe(f"{cluster}-{group}-{index - 1}", "started")
+        machine.start_process(name)
+
+    run_for_each(names, start_in_order)
+    if options.new_addresses:
+        sleep_until(options.at + options.address_delay)
+        staged_file = shutil.copy(options.new_addresses, f"{machine.address_file}.{machine.host}")
+        os.replace(staged_file, machine.address_file)
+        machine.log_action("publish addresses")
+
+
+def restart_in_rounds(machine, options):
+    """Restarts one member of every group in each round, and the witnesses after the last."""
+    group_size = 1 + max(index for _, group, index in map(parse_name, machine.addresses) if group is not None)
+
+    def restart_member(name):
+        _, group, index = parse_name(name)
+        if group is None:
+            round_number = group_size
+        else:
+            round_number = (index + group) % group_size + ACTIVE_SHARE_OF_ROUND * draw_fraction(options.seed, "delay", group)
+        sleep_until(options.at + round_number * options.round_interval)
+        machine.wait_for_probe(name, "safe-to-stop", SAFE_TO_STOP_INTERVAL_SECONDS)
+        is_killed = draw_fraction(options.seed, "kill", name) < options.killed_share
+        machine.stop_process(name, signal.SIGKILL if is_killed else signal.SIGTERM)
+        if is_damaged(name, options):
+            machine.damage_volume(name)
+        wait_until_rejoined(machine, name)
+
+    run_for_each(machine.list_names(), restart_member)
+
+
+def rejoin_empty(machine, options):
+    for name in set(options.names) & set(machine.list_names()):
+        sleep_until(options.at)
+        machine.stop_process(name, signal.SIGTERM)
+        shutil.rmtree(machine.volume_directory / name)
+        machine.log_action(f"wipe {name}")
+        wait_until_rejoined(machine, name)
+
+
+def wait_until_rejoined(machine, name):
+    start_time = time.monotonic()
+    machine.start_process(name)
+    machine.wait_for_probe(name, "ready", 0.25)
+    machine.log_action(f"ready {name} {time.monotonic() - start_time:.2f}")
+
+
+def kill_processes(machine, _options):
+    run_for_each(machine.list_names(), lambda name: machine.stop_process(name, signal.SIGKILL))

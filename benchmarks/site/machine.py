@@ -1,0 +1,136 @@
+"""The replicas and witnesses that an address file assigns to one machine."""
+
+import hashlib
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HTTP_PORT_OFFSET = 2
+PROBE_INTERVAL_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 300
+# No proxy from the environment may stand between a machine and a probe.
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def read_addresses(file):
+    """Returns (host, port) by name."""
+    lines = (line.partition("#")[0].split() for line in Path(file).read_text().splitlines())
+    addresses = ((name, address.rpartition(":")) for name, address in filter(None, lines))
+    return {name: (host, int(port)) for name, (host, _, port) in addresses}
+
+
+def parse_name(name):
+    """Returns the cluster name, the group (None for a witness process) and the index."""
+    cluster, group, index = name.rsplit("-", 2)
+    return cluster, None if group == "witness" else int(group), int(index)
+
+
+def draw_fraction(*labels):
+    """Returns a number in [0, 1) that depends only on labels, so every machine draws the same."""
+    return int.from_bytes(hashlib.sha256(repr(labels).encode()).digest()[:6], "big") / 2**48
+
+
+def sleep_until(epoch_seconds):
+    time.sleep(max(0, epoch_seconds - time.time()))
+
+
+def run_for_each(items, action):
+    with ThreadPoolExecutor(max(1, len(items))) as executor:
+        list(executor.map(action, items))
+
+
+class Machine:
+    """Starts and stops this host's processes, which outlive the command that starts them."""
+
+    def __init__(self, options):
+        self.launcher = options.launcher
+        self.config_file = options.config
+        self.host = options.host
+        self.volume_directory = options.volumes
+        self.state_directory = options.state
+        self.state_directory.mkdir(parents=True, exist_ok=True)
+        self.address_file = options.config.parent / "addresses"
+        self.addresses = read_addresses(self.address_file)
+
+    def list_names(self):
+        return [name for name, (host, _) in self.addresses.items() if host == self.host]
+
+    def log_action(self, action):
+        with open(self.state_directory / "actions.log", "a") as log:
+            print(f"{time.time():.3f} {action}", file=log)
+
+    def start_process(self, name):
+        kind = "witness" if parse_name(name)[1] is None else "replica"
+        host, port = self.addresses[name]
+        command = [self.launcher, kind, "--config", self.config_file, "--name", name]
+        command += ["--volume", self.volume_directory / name, "--listen", f"{host}:{port}"]
+        with open(self.state_directory / f"{name}.log", "a") as log:
+            process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+            )
+        (self.state_directory / f"{name}.pid").write_text(str(process.pid))
+        self.log_action(f"start {name}")
+
+    def find_process_id(self, name):
+        """Returns None unless the recorded id still belongs to a process of this name."""
+        try:
+            process_id = int((self.state_directory / f"{name}.pid").read_text())
+            arguments = Path(f"/proc/{process_id}/cmdline").read_bytes().split(b"\0")
+        except OSError:
+            return None
+        return process_id if name.encode() in arguments else None
+
+    def stop_process(self, name, signal_number):
+        process_id = self.find_process_id(name)
+        if process_id is not None:
+            self.log_action(f"{signal.Signals(signal_number).name} {name}")
+            descriptor = os.pidfd_open(process_id)
+            signal.pidfd_send_signal(descriptor, signal_number)
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+
+    def save_volume(self, name):
+        """Takes a crash-consistent copy, for a later rollback. The process pauses meanwhile."""
+        process_id = self.find_process_id(name)
+        if process_id is not None:
+            shutil.rmtree(self.get_saved_volume(name), ignore_errors=True)
+            os.kill(process_id, signal.SIGSTOP)
+            try:
+                time.sleep(0.1)  # SIGSTOP is asynchronous.
+                shutil.copytree(self.volume_directory / name, self.get_saved_volume(name))
+            finally:
+                os.kill(process_id, signal.SIGCONT)
+
+    def get_saved_volume(self, name):
+        return self.state_directory / f"{name}.saved"
+
+    def damage_volume(self, name):
+        """Rolls the volume back to its saved copy if there is one, and otherwise empties it."""
+        volume = self.volume_directory / name
+        shutil.rmtree(volume, ignore_errors=True)
+        if self.get_saved_volume(name).exists():
+            shutil.move(self.get_saved_volume(name), volume)
+            self.log_action(f"roll-back {name}")
+        else:
+            self.log_action(f"wipe {name}")
+
+    def fetch_page(self, name, path):
+        host, port = self.addresses[name]
+        with HTTP.open(f"http://{host}:{port + HTTP_PORT_OFFSET}{path}", timeout=5) as response:
+            return response.read().decode()
+
+    def wait_for_probe(self, name, probe, interval_seconds=PROBE_INTERVAL_SECONDS):
+        deadline = time.monotonic() + PROBE_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.fetch_page(name, f"/probes/{probe}")
+            except OSError as error:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"the probe {probe} of {name} still fails") from error
+                time.sleep(interval_seconds)
