@@ -45,6 +45,7 @@ final class ReadBatch extends RequestBatch {
 
   private int executedCount;
   private int completedCount;
+  private boolean isNextRequestScan;
 
   ReadBatch(long timeMillis) {
     this.timeMillis = timeMillis;
@@ -65,7 +66,8 @@ final class ReadBatch extends RequestBatch {
     long readBytes = 0;
     try {
       while (executedCount < requests.size() && readBytes < MAX_BYTES_PER_TURN) {
-        if (!canScan && isNextRequestScan()) {
+        if (!canScan && requests.get(executedCount).isScan()) {
+          isNextRequestScan = true;
           return TurnResult.NEEDS_WORKER;
         }
         KeyspaceReader keyspace = new KeyspaceReader(rows.get(), timeMillis);
@@ -74,16 +76,17 @@ final class ReadBatch extends RequestBatch {
         executedCount++;
       }
       return TurnResult.YIELDED;
-    } catch (CacheMissException _) {
+    } catch (CacheMissException miss) {
+      isNextRequestScan = miss.isRecordScan();
       return TurnResult.NEEDS_WORKER;
     } catch (UnloggedExpiryException _) {
       return TurnResult.UNLOGGED_EXPIRY;
     }
   }
 
-  /** Returns whether the next request may take long, and so must not run on a network thread. */
+  /** Returns whether the request that needs a worker may take long. */
   boolean isNextRequestScan() {
-    return requests.get(executedCount).isScan();
+    return isNextRequestScan;
   }
 
   /** Releases the replies of the executed requests. */

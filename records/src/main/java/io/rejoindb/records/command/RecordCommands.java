@@ -28,7 +28,7 @@ final class RecordCommands {
     return new CommandGroup("record")
         .addRead("rj.get", 2, KeyPositions.FIRST, RecordCommands::executeGet)
         .addRead("rj.version", 2, KeyPositions.FIRST, RecordCommands::executeVersion)
-        .addScan("rj.range", -2, KeyPositions.FIRST, RecordCommands::executeRange)
+        .addRead("rj.range", -2, KeyPositions.FIRST, RecordCommands::executeRange)
         .getCommands();
   }
 

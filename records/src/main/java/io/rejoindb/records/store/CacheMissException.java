@@ -4,7 +4,15 @@ package io.rejoindb.records.store;
 public final class CacheMissException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  CacheMissException() {
+  private final boolean isRecordScan;
+
+  CacheMissException(boolean isRecordScan) {
     super("the row is not cached", null, false, false);
+    this.isRecordScan = isRecordScan;
+  }
+
+  /** Returns whether the read needs a scan of records, rather than one record or its fields. */
+  public boolean isRecordScan() {
+    return isRecordScan;
   }
 }

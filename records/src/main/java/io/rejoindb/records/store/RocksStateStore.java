@@ -269,20 +269,4 @@ public final class RocksStateStore implements StateStore {
     flushedOptions.close();
     options.close();
   }
-
-  private record CachedRows(RowCache cache, long sequence) implements RowReader {
-    @Override
-    public byte @Nullable [] getValue(RowKey key) {
-      VersionRing.Version version = cache.findVersion(key, sequence);
-      if (version == null) {
-        throw new CacheMissException();
-      }
-      return version.value();
-    }
-
-    @Override
-    public RowCursor openCursor(RowRange range, ScanOrder order) {
-      throw new CacheMissException();
-    }
-  }
 }

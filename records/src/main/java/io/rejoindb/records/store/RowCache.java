@@ -1,5 +1,7 @@
 package io.rejoindb.records.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.records.store.VersionRing.StoredVersion;
 import io.rejoindb.records.store.VersionRing.Version;
 import java.nio.ByteBuffer;
@@ -10,7 +12,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded cache of hot rows, and of hot keys that have no row. Lookups take no lock.
+ * A bounded cache of hot rows, of hot keys that have no row, and of {@link KeyList}s. Lookups take
+ * no lock.
  *
  * <p>Each version carries the RocksDB sequence number from which it is valid, and the apply thread
  * updates the cache <em>before</em> it writes to RocksDB. The newest cached version that is not
@@ -18,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  * lookups at one number sees one consistent state.
  */
 final class RowCache {
-  private static final int MAX_VALUE_BYTES = 32 << 10;
+  static final int MAX_VALUE_BYTES = 32 << 10;
+
   private static final int STRIPE_COUNT = 1 << 14;
   private static final long INITIAL_CAPACITY_BYTES = 4 << 20;
 
   private static final int MAX_RELOCATED_BYTES = VersionRing.CHUNK_BYTES / 3;
+
+  /** The assumed size of a key list with its rows. */
+  private static final int TYPICAL_LIST_BYTES = 16 << 10;
 
   /** The capacity doubles when a full cache misses this often within a second. */
   private static final int GROWTH_MISS_COUNT = 5_000;
@@ -92,14 +99,26 @@ final class RowCache {
       long validFrom = current.writeSequences[hash & (STRIPE_COUNT - 1)];
       if (validFrom <= sequence
           && current.index.findPosition(key, hash) == 0
-          && (shouldAdmit(current, hash) || isPrefetch)) {
-        ByteBuffer content = value == null ? null : ByteBuffer.wrap(value);
-        long position = ring.appendVersion(validFrom, 0, key.bytes(), content, capacityBytes);
-        publishVersion(current.index, hash, 0, position);
+          && (shouldAdmit(current, hash, STRIPE_COUNT) || isPrefetch)) {
+        addVersion(current.index, key, 0, wrapValue(value), validFrom);
       }
       if (missCount >= GROWTH_MISS_COUNT) {
         growIfBusy(current);
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Records a miss of {@code list} or of one of its rows, and returns whether to load them. */
+  boolean shouldLoad(KeyList list) {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      Tables current = tables;
+      int windowSize = Math.clamp(capacityBytes / TYPICAL_LIST_BYTES, 1, STRIPE_COUNT);
+      return current != null && shouldAdmit(current, list.cacheKey().hashCode(), windowSize);
     } finally {
       lock.unlock();
     }
@@ -156,23 +175,47 @@ final class RowCache {
 
   private void updateRow(Tables current, ChangeReader changes, long sequence) {
     RowKey key = changes.getHeader().key();
-    int hash = key.hashCode();
-    current.writeSequences[hash & (STRIPE_COUNT - 1)] = sequence;
-    long oldPosition = current.index.findPosition(key, hash);
+    ByteBuffer value = changes.wrapValue();
+    boolean isTooLarge = value != null && value.remaining() > MAX_VALUE_BYTES;
+    long oldPosition = markWritten(current, key, sequence);
+    boolean mayChangeList =
+        oldPosition == 0 || isTooLarge || ring.hasRow(oldPosition) != (value != null);
     if (oldPosition != 0) {
-      ByteBuffer value = changes.wrapValue();
-      long newPosition =
-          value != null && value.remaining() > MAX_VALUE_BYTES
-              ? 0
-              : ring.appendVersion(sequence, oldPosition, key.bytes(), value, capacityBytes);
-      publishVersion(current.index, hash, oldPosition, newPosition);
+      if (isTooLarge) {
+        current.index.replacePosition(key.hashCode(), oldPosition, 0);
+      } else {
+        addVersion(current.index, key, oldPosition, value, sequence);
+      }
+    }
+    KeyList list = mayChangeList ? KeyList.findForKey(key) : null;
+    long listPosition = list == null ? 0 : markWritten(current, list.cacheKey(), sequence);
+    if (list == null || listPosition == 0 || !ring.hasRow(listPosition)) {
+      return;
+    }
+    Version listed = ring.readVersion(listPosition, list.cacheKey().bytes().length, sequence);
+    byte[] oldKeys = requireNonNull(requireNonNull(listed).value());
+    byte[] newKeys = isTooLarge ? null : list.updateKeys(oldKeys, key, value != null);
+    if (!Arrays.equals(oldKeys, newKeys)) {
+      addVersion(current.index, list.cacheKey(), listPosition, wrapValue(newKeys), sequence);
+    }
+    // The next scan of the list needs the row.
+    if (newKeys != null && value != null && oldPosition == 0 && isCacheable(key, null)) {
+      addVersion(current.index, key, 0, value, sequence);
     }
   }
 
-  private void publishVersion(VersionIndex index, int hash, long oldPosition, long newPosition) {
-    index.replacePosition(hash, oldPosition, newPosition);
-    boolean hasStartedChunk = newPosition != 0 && newPosition % VersionRing.CHUNK_BYTES == 0;
-    if (hasStartedChunk && ring.isFull(capacityBytes)) {
+  /** Refuses values of {@code key} from before {@code sequence}, and returns its position or 0. */
+  private static long markWritten(Tables current, RowKey key, long sequence) {
+    int hash = key.hashCode();
+    current.writeSequences[hash & (STRIPE_COUNT - 1)] = sequence;
+    return current.index.findPosition(key, hash);
+  }
+
+  private void addVersion(
+      VersionIndex index, RowKey key, long oldPosition, @Nullable ByteBuffer value, long sequence) {
+    long newPosition = ring.appendVersion(sequence, oldPosition, key.bytes(), value, capacityBytes);
+    index.replacePosition(key.hashCode(), oldPosition, newPosition);
+    if (newPosition % VersionRing.CHUNK_BYTES == 0 && ring.isFull(capacityBytes)) {
       relocateOldestRows(index);
     }
   }
@@ -192,13 +235,13 @@ final class RowCache {
     }
   }
 
-  /** Once the cache is full, admits a key only at its second recent miss. */
-  private boolean shouldAdmit(Tables current, int hash) {
+  /** Once the cache is full, admits a key only at its second miss in about {@code windowSize}. */
+  private boolean shouldAdmit(Tables current, int hash, int windowSize) {
     if (ring.getSizeBytes() + 2 * VersionRing.CHUNK_BYTES < capacityBytes) {
       return true;
     }
     missCount++;
-    int stripe = hash & (STRIPE_COUNT - 1);
+    int stripe = Math.floorMod(hash, windowSize);
     boolean isRepeated = current.missedHashes[stripe] == hash;
     current.missedHashes[stripe] = hash;
     return isRepeated;
@@ -214,6 +257,10 @@ final class RowCache {
     }
     missWindowStartNanos = nowNanos;
     missCount = 0;
+  }
+
+  private static @Nullable ByteBuffer wrapValue(byte @Nullable [] value) {
+    return value == null ? null : ByteBuffer.wrap(value);
   }
 
   private static boolean isCacheable(RowKey key, byte @Nullable [] value) {

@@ -58,6 +58,11 @@ final class VersionRing {
         && isStillValid(position);
   }
 
+  /** Returns whether the valid version at {@code position} has a row. For the appending thread. */
+  boolean hasRow(long position) {
+    return getChunk(position).getInt(getOffset(position) + VALUE_LENGTH_OFFSET) >= 0;
+  }
+
   /** Returns the newest version, from {@code newestPosition} back, not after {@code sequence}. */
   @Nullable Version readVersion(long newestPosition, int keyLength, long sequence) {
     long position = newestPosition;

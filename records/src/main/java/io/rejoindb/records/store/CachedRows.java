@@ -1,0 +1,27 @@
+package io.rejoindb.records.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state at {@code sequence}, as far as it is cached. Reads throw {@link CacheMissException}.
+ */
+record CachedRows(RowCache cache, long sequence) implements RowReader {
+  @Override
+  public byte @Nullable [] getValue(RowKey key) {
+    VersionRing.Version version = cache.findVersion(key, sequence);
+    if (version == null) {
+      throw new CacheMissException(false);
+    }
+    return version.value();
+  }
+
+  @Override
+  public RowCursor openCursor(RowRange range, ScanOrder order) {
+    KeyList list = KeyList.findForRange(range);
+    VersionRing.Version keys = list == null ? null : cache.findVersion(list.cacheKey(), sequence);
+    if (list == null || keys == null || keys.value() == null) {
+      throw new CacheMissException(range.start().bytes()[0] == RowFamily.RECORD.getPrefix());
+    }
+    return new KeyListCursor(this, list.decodeKeys(keys.value()), range, order);
+  }
+}
