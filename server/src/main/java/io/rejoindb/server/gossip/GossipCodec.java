@@ -1,7 +1,5 @@
 package io.rejoindb.server.gossip;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
@@ -10,9 +8,10 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
+import java.nio.ByteBuffer;
 
 /** The wire format of gossip: a version byte, a type byte and the message's fields. */
-final class GossipCodec {
+public final class GossipCodec {
   private static final int FORMAT_VERSION = 1;
   private static final int VIEWS = 0;
   private static final int WATERMARKS = 1;
@@ -20,8 +19,8 @@ final class GossipCodec {
 
   private GossipCodec() {}
 
-  static ByteBuf encode(GossipMessage message) {
-    return Unpooled.wrappedBuffer(Encoder.encode(message, GossipCodec::writeMessage));
+  public static byte[] encode(GossipMessage message) {
+    return Encoder.encode(message, GossipCodec::writeMessage);
   }
 
   /**
@@ -29,8 +28,8 @@ final class GossipCodec {
    *
    * @throws MalformedDataException if the frame is invalid or has an unknown version
    */
-  static GossipMessage decode(ByteBuf frame) {
-    return Decoder.decode(frame.nioBuffer(), GossipCodec::readMessage);
+  public static GossipMessage decode(ByteBuffer frame) {
+    return Decoder.decode(frame, GossipCodec::readMessage);
   }
 
   static void writeWatermark(Encoder out, GroupWatermark entry) {

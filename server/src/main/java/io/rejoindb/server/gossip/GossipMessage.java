@@ -4,7 +4,7 @@ import io.rejoindb.consensus.model.GroupId;
 import java.util.List;
 
 /** One frame of a gossip connection. */
-sealed interface GossipMessage {
+public sealed interface GossipMessage {
   /** Keeps an idle link open. */
   GossipMessage HEARTBEAT = new Views(List.of());
 

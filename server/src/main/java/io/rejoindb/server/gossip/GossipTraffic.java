@@ -1,24 +1,16 @@
 package io.rejoindb.server.gossip;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandler.Sharable;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the gossip messages of one process and their bytes, without framing, handshakes and TLS.
  * Any thread may read the totals.
  */
-@Sharable
-public final class GossipTraffic extends ChannelDuplexHandler {
+public final class GossipTraffic {
   private final AtomicLong sentMessageCount = new AtomicLong();
   private final AtomicLong sentByteCount = new AtomicLong();
   private final AtomicLong receivedMessageCount = new AtomicLong();
   private final AtomicLong receivedByteCount = new AtomicLong();
-
-  GossipTraffic() {}
 
   public long getSentMessageCount() {
     return sentMessageCount.get();
@@ -36,17 +28,13 @@ public final class GossipTraffic extends ChannelDuplexHandler {
     return receivedByteCount.get();
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object frame) {
-    receivedMessageCount.incrementAndGet();
-    receivedByteCount.addAndGet(((ByteBuf) frame).readableBytes());
-    context.fireChannelRead(frame);
+  public void countSentMessage(int byteCount) {
+    sentMessageCount.incrementAndGet();
+    sentByteCount.addAndGet(byteCount);
   }
 
-  @Override
-  public void write(ChannelHandlerContext context, Object frame, ChannelPromise promise) {
-    sentMessageCount.incrementAndGet();
-    sentByteCount.addAndGet(((ByteBuf) frame).readableBytes());
-    context.write(frame, promise);
+  public void countReceivedMessage(int byteCount) {
+    receivedMessageCount.incrementAndGet();
+    receivedByteCount.addAndGet(byteCount);
   }
 }

@@ -11,12 +11,12 @@ import java.util.List;
  *     volumes are restored.
  * @param members the data members in seat order, including the leader
  */
-record GroupView(
+public record GroupView(
     GroupId group, long version, Term term, MemberAddress leader, List<MemberAddress> members) {
   /** Leaves room for this many views in one term before they run into the next term's versions. */
   private static final long VERSIONS_PER_TERM = 1 << 20;
 
-  GroupView {
+  public GroupView {
     members = List.copyOf(members);
   }
 

@@ -4,4 +4,4 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 
 /** A position that {@code group} has committed. */
-record GroupWatermark(GroupId group, Watermark watermark) {}
+public record GroupWatermark(GroupId group, Watermark watermark) {}

@@ -1,14 +1,10 @@
 package io.rejoindb.server.gossip;
 
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
-import io.rejoindb.server.transport.PeerConnector;
-import io.rejoindb.server.transport.Purpose;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +14,11 @@ final class OutboundLink {
   private static final long MAX_RETRY_DELAY_MILLIS = 2_000;
 
   private final Topology topology;
-  private final PeerConnector connector;
-  private final EventLoop eventLoop;
+  private final GossipHost host;
   private final Neighbors.Position neighbor;
-  private final Consumer<Channel> onConnected;
+  private final Consumer<GossipLink> onConnected;
 
-  private @Nullable Channel channel;
+  private @Nullable GossipLink link;
   private @Nullable GroupWatermark reportedWatermark;
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private int attemptCount;
@@ -31,13 +26,11 @@ final class OutboundLink {
 
   OutboundLink(
       Topology topology,
-      PeerConnector connector,
-      EventLoop eventLoop,
+      GossipHost host,
       Neighbors.Position neighbor,
-      Consumer<Channel> onConnected) {
+      Consumer<GossipLink> onConnected) {
     this.topology = topology;
-    this.connector = connector;
-    this.eventLoop = eventLoop;
+    this.host = host;
     this.neighbor = neighbor;
     this.onConnected = onConnected;
   }
@@ -53,14 +46,14 @@ final class OutboundLink {
       return;
     }
     Address address = addresses.get(Math.floorMod(attemptCount++, addresses.size()));
-    connector.connect(Purpose.GOSSIP, name, address).whenComplete(this::finishAttempt);
+    host.connect(name, address, this::finishAttempt);
   }
 
   /** Sends {@code watermark} unless the current connection has carried it already. */
   void reportWatermark(GroupWatermark watermark) {
-    if (channel != null && !watermark.equals(reportedWatermark)) {
+    if (link != null && !watermark.equals(reportedWatermark)) {
       reportedWatermark = watermark;
-      GossipHandler.send(channel, new Watermarks(List.of(watermark)));
+      link.send(new Watermarks(List.of(watermark)));
     }
   }
 
@@ -68,24 +61,24 @@ final class OutboundLink {
     isStopped = true;
   }
 
-  private void finishAttempt(@Nullable Channel connected, @Nullable Throwable failure) {
-    if (connected == null || failure != null) {
+  private void finishAttempt(@Nullable GossipLink connected) {
+    if (connected == null) {
       scheduleRetry();
     } else if (isStopped) {
       connected.close();
     } else {
-      channel = connected;
+      link = connected;
       reportedWatermark = null;
       retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
       onConnected.accept(connected);
-      connected.closeFuture().addListener(_ -> scheduleRetry());
+      connected.addCloseListener(this::scheduleRetry);
     }
   }
 
   private void scheduleRetry() {
-    channel = null;
-    if (!isStopped && !eventLoop.isShuttingDown()) {
-      eventLoop.schedule(this::connect, retryDelayMillis, TimeUnit.MILLISECONDS);
+    link = null;
+    if (!isStopped) {
+      host.schedule(Duration.ofMillis(retryDelayMillis), this::connect);
       retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
     }
   }

@@ -159,7 +159,7 @@ public final class Topology {
     return views.get(group.value());
   }
 
-  List<GroupView> getViews() {
+  public List<GroupView> getViews() {
     return IntStream.range(0, views.length())
         .<@Nullable GroupView>mapToObj(views::get)
         .filter(Objects::nonNull)

@@ -8,24 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the watermarks of other groups, and saves them lazily. Runs on the core thread. */
 final class WatermarkStore {
-  private record Storage(WatermarkFile file, Executor blockingExecutor) {}
+  private record Storage(WatermarkFile file, Executor blockingExecutor, Executor coreExecutor) {}
 
-  private final Executor coreExecutor;
   private final WatermarkTable table = new WatermarkTable();
 
   private @Nullable Storage storage;
   private CompletableFuture<?> lastSave = CompletableFuture.completedFuture(true);
   private boolean hasUnsavedChanges;
 
-  WatermarkStore(Executor coreExecutor) {
-    this.coreExecutor = coreExecutor;
-  }
-
   /** Starts to save to {@code file}, which holds {@code storedWatermarks}. */
   void attachFile(
-      WatermarkFile file, List<GroupWatermark> storedWatermarks, Executor blockingExecutor) {
+      WatermarkFile file,
+      List<GroupWatermark> storedWatermarks,
+      Executor blockingExecutor,
+      Executor coreExecutor) {
     table.raiseAll(storedWatermarks);
-    storage = new Storage(file, blockingExecutor);
+    storage = new Storage(file, blockingExecutor, coreExecutor);
   }
 
   void raiseAll(List<GroupWatermark> watermarks) {
@@ -50,7 +48,7 @@ final class WatermarkStore {
           lastSave
               .thenApplyAsync(_ -> target.file().write(watermarks), target.blockingExecutor())
               .exceptionally(_ -> false)
-              .thenAcceptAsync(isSaved -> hasUnsavedChanges |= !isSaved, coreExecutor);
+              .thenAcceptAsync(isSaved -> hasUnsavedChanges |= !isSaved, target.coreExecutor());
     }
     return lastSave;
   }

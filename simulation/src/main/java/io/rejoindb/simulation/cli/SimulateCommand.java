@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.cli;
 
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.simulation.experiment.AvailabilityEstimate;
 import io.rejoindb.simulation.experiment.ColdRestart;
 import io.rejoindb.simulation.invariant.Checkers;
@@ -9,6 +10,7 @@ import io.rejoindb.simulation.run.SeedRange;
 import io.rejoindb.simulation.run.SeededRun;
 import io.rejoindb.simulation.run.Summary;
 import io.rejoindb.simulation.scenario.Scenario;
+import io.rejoindb.simulation.site.SiteReport;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -103,6 +105,20 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Restarts 400 groups in random order, and counts the terms that they use.")
   void measureColdRestart() {
     getOutput().println(ColdRestart.formatTable());
+  }
+
+  @Command(
+      name = "site",
+      mixinStandardHelpOptions = true,
+      description = "Measures the gossip of a site through restarts and a zone failure.")
+  void measureSite(
+      @Option(names = "--groups", defaultValue = "400", description = "Groups (default 400).")
+          int groupCount) {
+    if (groupCount < 1 || groupCount > ClusterLayout.SLOT_COUNT) {
+      throw new ParameterException(
+          spec.commandLine(), "--groups must be from 1 to " + ClusterLayout.SLOT_COUNT);
+    }
+    SiteReport.writeReport(groupCount, getOutput()::println);
   }
 
   private int printResult(RunResult result) {

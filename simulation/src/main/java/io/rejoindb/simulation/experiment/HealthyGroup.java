@@ -12,23 +12,24 @@ import io.rejoindb.simulation.scenario.Script;
 import java.util.List;
 
 /** A serving group of five with all checkers on, and the script that drives it. */
-record HealthyGroup(Group group, Script script) {
-  static final int DATA_MEMBER_COUNT = 5;
+public record HealthyGroup(Group group, Script script) {
+  public static final int DATA_MEMBER_COUNT = 5;
   static final String DATA_NAMES = "ABCDE";
 
   private static final long MAX_STARTUP_TIME = 100 * MILLISECOND;
 
   /** Returns the names of the data members, then of {@code witnessCount} witnesses. */
-  static String listNames(int witnessCount) {
+  public static String listNames(int witnessCount) {
     return DATA_NAMES + "WX".substring(0, witnessCount);
   }
 
-  static List<String> splitNames(String names) {
+  public static List<String> splitNames(String names) {
     return names.chars().mapToObj(Character::toString).toList();
   }
 
   /** Creates the group. The seed picks its leader. */
-  static HealthyGroup create(long seed, int witnessCount, Timing timing, long maxDiskLatency) {
+  public static HealthyGroup create(
+      long seed, int witnessCount, Timing timing, long maxDiskLatency) {
     HostSettings settings =
         new HostSettings(
             timing,

@@ -1,0 +1,165 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.server.gossip.GossipMessage.Views;
+import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
+import io.rejoindb.server.gossip.GossipMessage.Watermarks;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gossip protocol of one replica. It has no thread, clock or socket of its own, so that the
+ * server and the simulator run the same code.
+ */
+public final class GossipAgent implements OutsideWatermarks {
+  /** A host closes a link that has been silent for this long. */
+  static final int READ_TIMEOUT_SECONDS = 30;
+
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+  private static final int TICKS_PER_SAVE = 5;
+  private static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
+
+  private final Topology topology;
+  private final GossipHost host;
+  private final Supplier<OwnStatus> statusSupplier;
+  private final ViewFlood flood;
+  private final WatermarkStore watermarkStore = new WatermarkStore();
+  private final List<OutboundLink> outboundLinks;
+
+  private long tickCount;
+  private boolean isClosed;
+
+  public GossipAgent(
+      Topology topology,
+      GossipHost host,
+      RandomGenerator random,
+      Supplier<OwnStatus> statusSupplier) {
+    this.topology = topology;
+    this.host = host;
+    this.statusSupplier = statusSupplier;
+    this.flood = new ViewFlood(topology, host);
+    this.outboundLinks =
+        Neighbors.chooseForMember(
+                topology.getLayout(), topology.getOwnGroup(), topology.getSelf().name())
+            .stream()
+            .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
+            .toList();
+  }
+
+  /** Dials the neighbors. */
+  public void start() {
+    outboundLinks.forEach(OutboundLink::connect);
+    host.schedule(TICK_INTERVAL, this::runTick);
+  }
+
+  /** Takes a connection that another agent has opened. */
+  public void acceptLink(GossipLink link) {
+    link.setReceiver(this::onMessage);
+  }
+
+  /** Takes the core's hint. It may be called in the middle of the core's pass. */
+  public void onLeaderChanged(@Nullable LeaderHint leader) {
+    topology.setOwnLeader(leader);
+    host.schedule(Duration.ZERO, this::publishStatus);
+  }
+
+  @Override
+  public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
+    new WatermarkFetch(topology, host, onFetched).start(timeout);
+  }
+
+  /** Reports the last commit position, and closes all links. */
+  public void close() {
+    publishStatus();
+    isClosed = true;
+    outboundLinks.forEach(OutboundLink::stopConnecting);
+    flood.closeLinks();
+  }
+
+  WatermarkStore getWatermarkStore() {
+    return watermarkStore;
+  }
+
+  private void openLink(GossipLink link) {
+    acceptLink(link);
+    flood.addLink(link);
+  }
+
+  private void onMessage(GossipLink link, GossipMessage message) {
+    if (isClosed) {
+      link.close();
+      return;
+    }
+    switch (message) {
+      case Views(var views) -> {
+        flood.addLink(link);
+        views.forEach(view -> flood.mergeView(view, link));
+      }
+      case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
+      case WatermarkRequest(var group) ->
+          link.send(new Watermarks(watermarkStore.getForGroup(group)));
+    }
+  }
+
+  private void runTick() {
+    if (isClosed) {
+      return;
+    }
+    host.schedule(TICK_INTERVAL, this::runTick);
+    publishStatus();
+    tickCount++;
+    if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
+      watermarkStore.saveChanges();
+    }
+    if (tickCount % TICKS_PER_HEARTBEAT == 0) {
+      flood.sendHeartbeats();
+    }
+  }
+
+  private void publishStatus() {
+    OwnStatus status = isClosed ? OwnStatus.NONE : statusSupplier.get();
+    Watermark watermark = status.watermark();
+    if (watermark != null && topology.getLayout().groupCount() > 1) {
+      GroupWatermark entry = new GroupWatermark(topology.getOwnGroup(), watermark);
+      outboundLinks.forEach(link -> link.reportWatermark(entry));
+    }
+    if (!status.servedSeats().isEmpty()) {
+      publishView(status);
+    }
+  }
+
+  /** Publishes this leader's view unless it is the one in circulation, whatever that one's term. */
+  private void publishView(OwnStatus status) {
+    List<MemberAddress> members =
+        status.servedSeats().stream()
+            .filter(seat -> !seat.isWitness())
+            .flatMap(this::findMemberAddress)
+            .toList();
+    GroupView known = topology.findView(topology.getOwnGroup());
+    long knownVersion = known == null ? 0 : known.version();
+    GroupView view =
+        new GroupView(
+            topology.getOwnGroup(), knownVersion, status.term(), topology.getSelf(), members);
+    if (!view.equals(known)) {
+      flood.mergeView(
+          view.withVersion(GroupView.computeNextVersion(knownVersion, view.term())), null);
+    }
+  }
+
+  private Stream<MemberAddress> findMemberAddress(Seat seat) {
+    Optional<Address> address =
+        Optional.ofNullable(seat.address())
+            .or(() -> topology.getCandidateAddresses(seat.name()).stream().findFirst());
+    return address.map(value -> new MemberAddress(seat.name(), value)).stream();
+  }
+}
