@@ -5,25 +5,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.MemberAddress;
 import io.rejoindb.server.gossip.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replies that describe the slot map, encoded once per change. They cover all slots and list
- * every member, because clients reject gaps and close their connections to unlisted nodes.
+ * The replies that describe the slot map. They cover all slots and list every member, because
+ * clients reject gaps and close their connections to unlisted nodes. Each group's part is encoded
+ * once per change of that group: a request may run on the core thread.
  */
 final class TopologyReplies {
+  private static final int NODE_ID_LENGTH = 20;
+
+  /** All that a group's part of a reply depends on. The leader is the first member. */
+  private record GroupState(GroupId group, Term term, List<MemberAddress> members) {}
+
   private final Topology topology;
-  private final CachedReply slots = new CachedReply(this::createSlots);
-  private final CachedReply shards = new CachedReply(this::createShards);
-  private final CachedReply nodes = new CachedReply(this::createNodes);
+  private final CachedReply<Reply> slots = new CachedReply<>(this::createSlotRange, Reply::array);
+  private final CachedReply<Reply> shards = new CachedReply<>(this::createShard, Reply::array);
+  private final CachedReply<String> nodes =
+      new CachedReply<>(
+          this::formatNodeLines, parts -> Reply.preEncode(Reply.verbatim(String.join("", parts))));
 
   TopologyReplies(Topology topology) {
     this.topology = topology;
@@ -45,13 +56,14 @@ final class TopologyReplies {
     return computeNodeId(topology.getSelf().name());
   }
 
-  /** Returns 40 hexadecimal digits that stay the same across a member's restarts. */
+  /**
+   * Returns 40 hexadecimal digits: the end of {@code name}, which has its group and member numbers.
+   * A hash function would run uncompiled for the first reply, and double its cost.
+   */
   private static String computeNodeId(MemberName name) {
-    UUID hash = UUID.nameUUIDFromBytes(name.value().getBytes(UTF_8));
-    HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(hash.getMostSignificantBits())
-        + hex.toHexDigits(hash.getLeastSignificantBits())
-        + hex.toHexDigits(name.value().hashCode());
+    byte[] bytes = name.value().getBytes(UTF_8);
+    int offset = Math.max(0, bytes.length - NODE_ID_LENGTH);
+    return HexFormat.of().formatHex(Arrays.copyOfRange(bytes, offset, offset + NODE_ID_LENGTH));
   }
 
   /**
@@ -66,34 +78,25 @@ final class TopologyReplies {
         : members;
   }
 
-  private Reply createSlots() {
-    List<Reply> ranges = new ArrayList<>();
-    for (GroupId group : topology.getLayout().getGroups()) {
-      List<Reply> fields = new ArrayList<>(getSlotBounds(group));
-      for (MemberAddress member : getMembers(group)) {
-        fields.add(
-            Reply.array(
-                Reply.bulk(member.address().host()),
-                Reply.integer(member.address().port()),
-                Reply.bulk(computeNodeId(member.name()))));
-      }
-      ranges.add(Reply.array(fields));
+  private Reply createSlotRange(GroupState state) {
+    List<Reply> fields = new ArrayList<>(getSlotBounds(state.group()));
+    for (MemberAddress member : state.members()) {
+      fields.add(
+          Reply.array(
+              Reply.bulk(member.address().host()),
+              Reply.integer(member.address().port()),
+              Reply.bulk(computeNodeId(member.name()))));
     }
-    return Reply.array(ranges);
+    return Reply.preEncode(Reply.array(fields));
   }
 
-  private Reply createShards() {
-    List<Reply> groups = new ArrayList<>();
-    for (GroupId group : topology.getLayout().getGroups()) {
-      List<Reply> members = new ArrayList<>();
-      getMembers(group)
-          .forEach(member -> members.add(describeShardNode(member, members.isEmpty())));
-      groups.add(
-          Reply.map(
-              Reply.bulk("slots"), Reply.array(getSlotBounds(group)),
-              Reply.bulk("nodes"), Reply.array(members)));
-    }
-    return Reply.array(groups);
+  private Reply createShard(GroupState state) {
+    List<Reply> members = new ArrayList<>();
+    state.members().forEach(member -> members.add(describeShardNode(member, members.isEmpty())));
+    return Reply.preEncode(
+        Reply.map(
+            Reply.bulk("slots"), Reply.array(getSlotBounds(state.group())),
+            Reply.bulk("nodes"), Reply.array(members)));
   }
 
   private static Reply describeShardNode(MemberAddress member, boolean isLeader) {
@@ -108,17 +111,14 @@ final class TopologyReplies {
         Reply.bulk("health"), Reply.bulk("online"));
   }
 
-  private Reply createNodes() {
+  private String formatNodeLines(GroupState state) {
     StringBuilder text = new StringBuilder();
-    for (GroupId group : topology.getLayout().getGroups()) {
-      List<MemberAddress> members = getMembers(group);
-      members.forEach(member -> appendNodeLine(text, group, member, members.getFirst()));
-    }
-    return Reply.verbatim(text.toString());
+    state.members().forEach(member -> appendNodeLine(text, state, member));
+    return text.toString();
   }
 
-  private void appendNodeLine(
-      StringBuilder text, GroupId group, MemberAddress member, MemberAddress leader) {
+  private void appendNodeLine(StringBuilder text, GroupState state, MemberAddress member) {
+    MemberAddress leader = state.members().getFirst();
     boolean isLeader = member.equals(leader);
     int port = member.address().port();
     text.append(computeNodeId(member.name()))
@@ -131,9 +131,9 @@ final class TopologyReplies {
         .append(member.name().equals(topology.getSelf().name()) ? " myself," : " ")
         .append(isLeader ? "master -" : "slave " + computeNodeId(leader.name()))
         .append(" 0 0 ")
-        .append(topology.getTerm(group))
+        .append(state.term())
         .append(" connected")
-        .append(isLeader ? " " + topology.getLayout().getSlotRange(group) : "")
+        .append(isLeader ? " " + topology.getLayout().getSlotRange(state.group()) : "")
         .append('\n');
   }
 
@@ -142,22 +142,39 @@ final class TopologyReplies {
     return List.of(Reply.integer(range.first()), Reply.integer(range.last()));
   }
 
-  private final class CachedReply {
-    private final Supplier<Reply> builder;
+  /** A reply that is assembled from one part of type {@code T} per group. */
+  private final class CachedReply<T> {
+    private record Part<T>(GroupState state, T value) {}
+
+    private final Function<GroupState, T> partBuilder;
+    private final Function<List<T>, Reply> assembler;
+    private final Map<GroupId, Part<T>> parts = new HashMap<>();
     private @Nullable Reply reply;
     private long revision;
 
-    CachedReply(Supplier<Reply> builder) {
-      this.builder = builder;
+    CachedReply(Function<GroupState, T> partBuilder, Function<List<T>, Reply> assembler) {
+      this.partBuilder = partBuilder;
+      this.assembler = assembler;
     }
 
     synchronized Reply getReply() {
       long currentRevision = topology.getRevision();
       if (reply == null || revision != currentRevision) {
         revision = currentRevision;
-        reply = Reply.preEncode(builder.get());
+        reply =
+            assembler.apply(topology.getLayout().getGroups().stream().map(this::getPart).toList());
       }
       return reply;
+    }
+
+    private T getPart(GroupId group) {
+      GroupState state = new GroupState(group, topology.getTerm(group), getMembers(group));
+      Part<T> part = parts.get(group);
+      if (part == null || !part.state().equals(state)) {
+        part = new Part<>(state, partBuilder.apply(state));
+        parts.put(group, part);
+      }
+      return part.value();
     }
   }
 }

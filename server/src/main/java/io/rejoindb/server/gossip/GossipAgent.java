@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
@@ -25,16 +26,21 @@ public final class GossipAgent implements OutsideWatermarks {
   /** A host closes a link that has been silent for this long. */
   static final int READ_TIMEOUT_SECONDS = 30;
 
+  /** Lets the first link deliver the views, which would otherwise arrive once on every link. */
+  private static final Duration DIAL_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
   private static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
 
   private final Topology topology;
   private final GossipHost host;
+  private final RandomGenerator random;
   private final Supplier<OwnStatus> statusSupplier;
   private final ViewFlood flood;
   private final WatermarkStore watermarkStore = new WatermarkStore();
   private final List<OutboundLink> outboundLinks;
+  private final FallbackLinks fallbackLinks;
 
   private long tickCount;
   private boolean isClosed;
@@ -46,6 +52,7 @@ public final class GossipAgent implements OutsideWatermarks {
       Supplier<OwnStatus> statusSupplier) {
     this.topology = topology;
     this.host = host;
+    this.random = random;
     this.statusSupplier = statusSupplier;
     this.flood = new ViewFlood(topology, host);
     this.outboundLinks =
@@ -54,11 +61,14 @@ public final class GossipAgent implements OutsideWatermarks {
             .stream()
             .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
             .toList();
+    this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
   }
 
   /** Dials the neighbors. */
   public void start() {
-    outboundLinks.forEach(OutboundLink::connect);
+    for (int index = 0; index < outboundLinks.size(); index++) {
+      host.schedule(DIAL_INTERVAL.multipliedBy(index), outboundLinks.get(index)::connect);
+    }
     host.schedule(TICK_INTERVAL, this::runTick);
   }
 
@@ -83,6 +93,7 @@ public final class GossipAgent implements OutsideWatermarks {
     publishStatus();
     isClosed = true;
     outboundLinks.forEach(OutboundLink::stopConnecting);
+    fallbackLinks.closeLinks();
     flood.closeLinks();
   }
 
@@ -101,10 +112,8 @@ public final class GossipAgent implements OutsideWatermarks {
       return;
     }
     switch (message) {
-      case Views(var views) -> {
-        flood.addLink(link);
-        views.forEach(view -> flood.mergeView(view, link));
-      }
+      case Digest digest -> flood.receiveDigest(link, digest);
+      case Views(var views) -> flood.receiveViews(link, views);
       case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
@@ -117,6 +126,11 @@ public final class GossipAgent implements OutsideWatermarks {
     }
     host.schedule(TICK_INTERVAL, this::runTick);
     publishStatus();
+    if (outboundLinks.stream().anyMatch(OutboundLink::isConnected)) {
+      fallbackLinks.closeLinks();
+    } else {
+      fallbackLinks.openLinks();
+    }
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();
@@ -146,13 +160,13 @@ public final class GossipAgent implements OutsideWatermarks {
             .flatMap(this::findMemberAddress)
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
-    long knownVersion = known == null ? 0 : known.version();
-    GroupView view =
-        new GroupView(
-            topology.getOwnGroup(), knownVersion, status.term(), topology.getSelf(), members);
-    if (!view.equals(known)) {
+    if (known == null || !known.hasContents(status.term(), topology.getSelf(), members)) {
+      long version =
+          GroupView.computeNextVersion(known == null ? 0 : known.version(), status.term());
+      int id = random.nextInt(1, Integer.MAX_VALUE);
       flood.mergeView(
-          view.withVersion(GroupView.computeNextVersion(knownVersion, view.term())), null);
+          new GroupView(
+              topology.getOwnGroup(), version, id, status.term(), topology.getSelf(), members));
     }
   }
 

@@ -5,17 +5,20 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The wire format of gossip: a version byte, a type byte and the message's fields. */
 public final class GossipCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int VIEWS = 0;
   private static final int WATERMARKS = 1;
   private static final int WATERMARK_REQUEST = 2;
+  private static final int DIGEST = 3;
 
   private GossipCodec() {}
 
@@ -48,6 +51,10 @@ public final class GossipCodec {
   private static void writeMessage(Encoder out, GossipMessage message) {
     out.writeByte(FORMAT_VERSION);
     switch (message) {
+      case Digest(var viewIds) -> {
+        out.writeByte(DIGEST);
+        out.writeList(Arrays.stream(viewIds).boxed().toList(), Encoder::writeInt);
+      }
       case Views(var views) -> {
         out.writeByte(VIEWS);
         out.writeList(views, GossipCodec::writeView);
@@ -70,6 +77,8 @@ public final class GossipCodec {
     }
     int type = in.readByte();
     return switch (type) {
+      case DIGEST ->
+          new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
       case VIEWS -> new Views(in.readList(GossipCodec::readView));
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
@@ -80,6 +89,7 @@ public final class GossipCodec {
   private static void writeView(Encoder out, GroupView view) {
     ValueCodec.writeGroupId(out, view.group());
     out.writeLong(view.version());
+    out.writeInt(view.id());
     ValueCodec.writeTerm(out, view.term());
     writeMember(out, view.leader());
     out.writeList(view.members(), GossipCodec::writeMember);
@@ -89,6 +99,7 @@ public final class GossipCodec {
     return new GroupView(
         ValueCodec.readGroupId(in),
         in.readLong(),
+        in.readInt(),
         ValueCodec.readTerm(in),
         readMember(in),
         in.readList(GossipCodec::readMember));

@@ -8,7 +8,15 @@ public sealed interface GossipMessage {
   /** Keeps an idle link open. */
   GossipMessage HEARTBEAT = new Views(List.of());
 
-  /** Views to merge. The first one on a connection makes it a link and lists all known views. */
+  /**
+   * The first message in each direction of a link.
+   *
+   * @param viewIds for each group, the id of the sender's view, or 0 if it has none
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never modified or compared; a list would box them.
+  record Digest(int[] viewIds) implements GossipMessage {}
+
+  /** Views to merge. */
   record Views(List<GroupView> views) implements GossipMessage {}
 
   /** Watermarks to keep, or the answer to a {@link WatermarkRequest}. */

@@ -9,10 +9,16 @@ import java.util.List;
  *
  * @param version orders the views of one group. It is not the term, because a term can go back when
  *     volumes are restored.
+ * @param id a positive random number that stands for this view in digests
  * @param members the data members in seat order, including the leader
  */
 public record GroupView(
-    GroupId group, long version, Term term, MemberAddress leader, List<MemberAddress> members) {
+    GroupId group,
+    long version,
+    int id,
+    Term term,
+    MemberAddress leader,
+    List<MemberAddress> members) {
   /** Leaves room for this many views in one term before they run into the next term's versions. */
   private static final long VERSIONS_PER_TERM = 1 << 20;
 
@@ -25,15 +31,12 @@ public record GroupView(
     return Math.max(knownVersion + 1, term.value() * VERSIONS_PER_TERM);
   }
 
-  /** Ties break by content, so that all processes converge and the leader sees what they hold. */
+  /** Ties break by id, so that all processes converge and the leader sees what they hold. */
   boolean isNewerThan(GroupView other) {
-    if (version != other.version) {
-      return version > other.version;
-    }
-    return !equals(other) && toString().compareTo(other.toString()) > 0;
+    return version != other.version ? version > other.version : id > other.id;
   }
 
-  GroupView withVersion(long newVersion) {
-    return new GroupView(group, newVersion, term, leader, members);
+  boolean hasContents(Term otherTerm, MemberAddress otherLeader, List<MemberAddress> otherMembers) {
+    return term.equals(otherTerm) && leader.equals(otherLeader) && members.equals(otherMembers);
   }
 }

@@ -51,10 +51,14 @@ final class OutboundLink {
 
   /** Sends {@code watermark} unless the current connection has carried it already. */
   void reportWatermark(GroupWatermark watermark) {
-    if (link != null && !watermark.equals(reportedWatermark)) {
+    if (link != null && link.isWritable() && !watermark.equals(reportedWatermark)) {
       reportedWatermark = watermark;
       link.send(new Watermarks(List.of(watermark)));
     }
+  }
+
+  boolean isConnected() {
+    return link != null;
   }
 
   void stopConnecting() {

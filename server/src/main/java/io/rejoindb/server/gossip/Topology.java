@@ -166,11 +166,18 @@ public final class Topology {
         .toList();
   }
 
+  /** Returns the id of each group's view, or 0 for a group without one. */
+  int[] getViewIds() {
+    int[] viewIds = new int[views.length()];
+    for (int index = 0; index < viewIds.length; index++) {
+      GroupView view = views.get(index);
+      viewIds[index] = view == null ? 0 : view.id();
+    }
+    return viewIds;
+  }
+
   /** Stores {@code view} if it is newer than the stored one, and returns whether it was. */
   boolean mergeView(GroupView view) {
-    if (view.group().value() >= layout.groupCount()) {
-      return false;
-    }
     GroupView current = findView(view.group());
     if (current != null && !view.isNewerThan(current)) {
       return false;

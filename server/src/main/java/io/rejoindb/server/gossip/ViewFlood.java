@@ -1,74 +1,137 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Passes each new view on over every link that did not deliver it. Runs on the core thread. */
+/**
+ * Passes each view on over every link whose other end is not known to hold it. A slow link is sent
+ * only the latest view of each group, when it is writable again, so its backlog is bounded.
+ */
 final class ViewFlood {
-  /** Batches the views of a cold start, and costs a leader change this much per hop. */
-  private static final long BATCH_DELAY_MILLIS = 10;
+  /** Bounds a frame, and the time that either end's core thread spends on it. */
+  static final int MAX_VIEWS_PER_BATCH = 100;
 
-  private record PendingView(GroupView view, Set<GossipLink> informedLinks) {}
+  /** Batches the views of a cold start, and costs a leader change this much per hop. */
+  private static final Duration BATCH_DELAY = Duration.ofMillis(10);
+
+  /** What is known about the other end of a link whose digest has arrived. */
+  private static final class RemoteState {
+    /** For each group, the id of a view that the other end holds or has replaced by a newer one. */
+    final int[] viewIds;
+
+    /** The groups whose view the other end may lack. */
+    final BitSet pendingGroups = new BitSet();
+
+    RemoteState(int[] viewIds) {
+      this.viewIds = viewIds;
+      pendingGroups.set(0, viewIds.length);
+    }
+  }
 
   private final Topology topology;
   private final GossipHost host;
-  private final Set<GossipLink> links = new LinkedHashSet<>();
-  private final Map<GroupId, PendingView> pendingViews = new HashMap<>();
+  private final List<GossipLink> links = new ArrayList<>();
+  private final Map<GossipLink, RemoteState> remoteStates = new LinkedHashMap<>();
+  private boolean isBatchScheduled;
 
   ViewFlood(Topology topology, GossipHost host) {
     this.topology = topology;
     this.host = host;
   }
 
-  /** Sends all known views over {@code link} if it is a new link, and then every change. */
+  /** Sends the digest over {@code link}, unless it has been added before. */
   void addLink(GossipLink link) {
-    if (links.add(link)) {
-      link.addCloseListener(() -> links.remove(link));
-      link.send(new Views(topology.getViews()));
+    if (!links.contains(link)) {
+      links.add(link);
+      link.addCloseListener(() -> {
+        links.remove(link);
+        remoteStates.remove(link);
+      });
+      link.send(new Digest(topology.getViewIds()));
     }
   }
 
-  /** Merges {@code view}, which came over {@code source}, or from this process if that is null. */
-  void mergeView(GroupView view, @Nullable GossipLink source) {
-    if (topology.mergeView(view)) {
-      if (pendingViews.isEmpty()) {
-        host.schedule(Duration.ofMillis(BATCH_DELAY_MILLIS), this::sendPendingViews);
+  /** Sends the views that differ from {@code digest} over {@code link}, and then every change. */
+  void receiveDigest(GossipLink link, Digest digest) {
+    int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getLayout().groupCount());
+    remoteStates.put(link, new RemoteState(viewIds));
+    addLink(link);
+    scheduleBatch();
+  }
+
+  void receiveViews(GossipLink link, List<GroupView> views) {
+    RemoteState remote = remoteStates.get(link);
+    for (GroupView view : views) {
+      if (remote != null && view.group().value() < remote.viewIds.length) {
+        remote.viewIds[view.group().value()] = view.id();
+        mergeView(view);
       }
-      pendingViews.put(view.group(), new PendingView(view, new HashSet<>()));
     }
-    PendingView pending = pendingViews.get(view.group());
-    if (source != null && pending != null && pending.view().equals(view)) {
-      pending.informedLinks().add(source);
+  }
+
+  void mergeView(GroupView view) {
+    if (topology.mergeView(view)) {
+      remoteStates.values().forEach(remote -> remote.pendingGroups.set(view.group().value()));
+      scheduleBatch();
     }
   }
 
   void sendHeartbeats() {
-    List.copyOf(links).forEach(link -> link.send(GossipMessage.HEARTBEAT));
+    links.stream()
+        .filter(GossipLink::isWritable)
+        .toList()
+        .forEach(link -> link.send(GossipMessage.HEARTBEAT));
   }
 
   void closeLinks() {
     List.copyOf(links).forEach(GossipLink::close);
   }
 
-  private void sendPendingViews() {
+  private void scheduleBatch() {
+    if (!isBatchScheduled) {
+      isBatchScheduled = true;
+      host.schedule(BATCH_DELAY, this::sendBatches);
+    }
+  }
+
+  private void sendBatches() {
+    isBatchScheduled = false;
+    // A failed write closes its link, which removes it from the list.
     for (GossipLink link : List.copyOf(links)) {
-      List<GroupView> views =
-          pendingViews.values().stream()
-              .filter(pending -> !pending.informedLinks().contains(link))
-              .map(PendingView::view)
-              .toList();
+      RemoteState remote = remoteStates.get(link);
+      if (remote == null) {
+        continue;
+      }
+      List<GroupView> views = link.isWritable() ? takeBatch(remote) : List.of();
       if (!views.isEmpty()) {
         link.send(new Views(views));
       }
+      if (!remote.pendingGroups.isEmpty()) {
+        scheduleBatch();
+      }
     }
-    pendingViews.clear();
+  }
+
+  private List<GroupView> takeBatch(RemoteState remote) {
+    List<GroupView> views = new ArrayList<>();
+    int groupIndex = remote.pendingGroups.nextSetBit(0);
+    while (groupIndex >= 0 && views.size() < MAX_VIEWS_PER_BATCH) {
+      remote.pendingGroups.clear(groupIndex);
+      GroupView view = topology.findView(new GroupId(groupIndex));
+      if (view != null && view.id() != remote.viewIds[groupIndex]) {
+        remote.viewIds[groupIndex] = view.id();
+        views.add(view);
+      }
+      groupIndex = remote.pendingGroups.nextSetBit(groupIndex);
+    }
+    return views;
   }
 }

@@ -77,9 +77,11 @@ public final class SiteReport {
         Stream.generate(() -> GossipCodec.decode(ByteBuffer.wrap(encodedMessage)))
             .limit(Math.ceilDiv(HEAP_SAMPLE_SIZE, encodedMessage.length))
             .toList();
-    double size = (double) (measureLiveHeap() - startSize) / copies.size();
-    Reference.reachabilityFence(copies);
-    return size;
+    try {
+      return (double) (measureLiveHeap() - startSize) / copies.size();
+    } finally {
+      Reference.reachabilityFence(copies);
+    }
   }
 
   private static long measureLiveHeap() {

@@ -1,0 +1,74 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Links to random replicas, for as long as no neighbor is reachable. When a zone of three fails,
+ * one replica in 200 would otherwise have no link left. They carry views, but no watermarks.
+ */
+final class FallbackLinks {
+  private final Topology topology;
+  private final GossipHost host;
+  private final RandomGenerator random;
+  private final Consumer<GossipLink> onConnected;
+  private final List<GossipLink> links = new ArrayList<>();
+
+  private int pendingAttemptCount;
+  private boolean isEnabled;
+
+  FallbackLinks(
+      Topology topology,
+      GossipHost host,
+      RandomGenerator random,
+      Consumer<GossipLink> onConnected) {
+    this.topology = topology;
+    this.host = host;
+    this.random = random;
+    this.onConnected = onConnected;
+  }
+
+  /** Makes one attempt for each missing link. */
+  void openLinks() {
+    isEnabled = true;
+    int missingCount = Neighbors.LINKS_PER_MEMBER - links.size() - pendingAttemptCount;
+    for (int i = 0; i < missingCount; i++) {
+      dialRandomReplica();
+    }
+  }
+
+  void closeLinks() {
+    isEnabled = false;
+    List.copyOf(links).forEach(GossipLink::close);
+  }
+
+  private void dialRandomReplica() {
+    ClusterLayout layout = topology.getLayout();
+    MemberName name =
+        topology.getMemberName(
+            new GroupId(random.nextInt(layout.groupCount())), random.nextInt(layout.groupSize()));
+    List<Address> addresses = topology.getCandidateAddresses(name);
+    if (!addresses.isEmpty() && !name.equals(topology.getSelf().name())) {
+      pendingAttemptCount++;
+      host.connect(name, addresses.get(random.nextInt(addresses.size())), this::finishAttempt);
+    }
+  }
+
+  private void finishAttempt(@Nullable GossipLink link) {
+    pendingAttemptCount--;
+    if (link != null && isEnabled) {
+      links.add(link);
+      link.addCloseListener(() -> links.remove(link));
+      onConnected.accept(link);
+    } else if (link != null) {
+      link.close();
+    }
+  }
+}

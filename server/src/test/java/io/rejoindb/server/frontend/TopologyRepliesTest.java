@@ -1,0 +1,62 @@
+package io.rejoindb.server.frontend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.Topology;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TopologyRepliesTest {
+  private static final Address ADDRESS = new Address("host", 7000);
+
+  @Test
+  void encodesOnlyTheChangedGroupAgain() {
+    Topology topology = createTopology("orders", 2);
+    TopologyReplies replies = new TopologyReplies(topology);
+    List<Reply> before = ((Reply.Array) replies.getSlots()).elements();
+
+    topology.setOwnLeader(
+        new LeaderHint(new MemberName("orders-0-3"), new Address("leader", 7000), new Term(2)));
+
+    List<Reply> after = ((Reply.Array) replies.getSlots()).elements();
+    assertThat(getText(before.getFirst())).doesNotContain("leader");
+    assertThat(getText(after.getFirst())).containsSubsequence("leader", "host");
+    assertThat(after.getLast()).isSameAs(before.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "the-longest-name-that-a-cluster-may-have"})
+  void givesEachMemberItsOwnNodeId(String clusterName) {
+    String nodes = getText(new TopologyReplies(createTopology(clusterName, 400)).getNodes());
+
+    assertThat(
+            nodes
+                .lines()
+                .filter(line -> line.contains("connected"))
+                .map(line -> line.split(" ", 2)[0]))
+        .hasSize(2_000)
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id.matches("[0-9a-f]{40}"));
+  }
+
+  private static Topology createTopology(String clusterName, int groupCount) {
+    ClusterLayout layout = new ClusterLayout(clusterName, groupCount, 5, 0);
+    return new Topology(
+        layout, layout.getMemberName(new GroupId(0), 0), ADDRESS, _ -> Optional.of(ADDRESS));
+  }
+
+  private static String getText(Reply reply) {
+    return new String(((Reply.PreEncoded) reply).resp2(), UTF_8);
+  }
+}
