@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.LoadReports;
 import io.rejoindb.client.Command;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
@@ -40,18 +41,8 @@ class BenchCommandTest {
             "--plot",
             plot);
 
-    assertThat(report.keySet())
-        .contains(
-            "writes_per_second",
-            "reads_per_second",
-            "write_p99_ms",
-            "worst_group_write_p99_ms",
-            "read_p99_ms",
-            "longest_write_stall_ms",
-            "failed_request_count",
-            "exec_to_voter_ms",
-            "cpu_us_per_operation");
-    assertThat(report.get("violation_count").getAsLong()).isZero();
+    LoadReports.assertCompleteWithoutViolation(report);
+    assertThat(report.keySet()).contains("exec_to_voter_ms", "cpu_us_per_operation");
     assertThat(report.get("read_back_key_count").getAsLong()).isGreaterThan(512);
     assertThat(plot).content().contains("<polyline", "voter");
     assertThat(directory).isEmptyDirectory();

@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
+import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static io.rejoindb.acceptance.faults.GroupAssertions.moveLeaderTo;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
@@ -9,8 +10,10 @@ import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
@@ -20,6 +23,7 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +41,11 @@ class CorruptionTest {
 
   /** Large enough for RocksDB's blob files. */
   private static final BulkRecords LARGE_RECORDS = new BulkRecords(16, 256 << 10);
+
+  /** Makes the leader read the damaged data. */
+  private interface DamagedRead {
+    void run() throws Exception;
+  }
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
@@ -98,17 +107,16 @@ class CorruptionTest {
     ServerProcess leader = restartVictimAsLeader();
     corruptValue(".log", SMALL_RECORDS.createValue(0));
 
-    // Repeats only if the victim loses its leadership before it reads the entry.
-    ServerProcess learner;
-    do {
-      moveLeaderTo(cluster, victim);
-      learner = restartOnEmptyVolume(members.getLast());
-      learner.waitForEvent("PROVEN", TIMEOUT);
-      assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
-    } while (!leader.hasLoggedEvent("VOLUME_CORRUPT"));
+    List<ServerProcess> learners = new ArrayList<>();
+    assertLeaderFindsDamage(
+        leader,
+        () -> {
+          learners.add(restartOnEmptyVolume(members.getLast()));
+          learners.getLast().waitForEvent("PROVEN", TIMEOUT);
+        });
 
     assertRebuilds(leader);
-    assertThat(learner.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
+    assertThat(learners).noneMatch(learner -> learner.hasLoggedEvent("VOLUME_CORRUPT"));
   }
 
   @ParameterizedTest
@@ -118,10 +126,7 @@ class CorruptionTest {
     BulkRecords records = suffix.equals(".sst") ? SMALL_RECORDS : LARGE_RECORDS;
     corruptValue(suffix, records.createValue(7));
 
-    do {
-      moveLeaderTo(cluster, victim);
-      records.assertIntact(client);
-    } while (!leader.hasLoggedEvent("VOLUME_CORRUPT"));
+    assertLeaderFindsDamage(leader, () -> records.assertIntact(client));
 
     assertRebuilds(leader);
   }
@@ -167,6 +172,24 @@ class CorruptionTest {
     process.waitForEvent("PROVEN", TIMEOUT);
     moveLeaderTo(cluster, victim);
     return process;
+  }
+
+  /**
+   * Asserts that the victim's {@code process} finds the damage if it leads during {@code read}. It
+   * repeats {@code read} only after the victim has lost its leadership without finding it.
+   */
+  private void assertLeaderFindsDamage(ServerProcess process, DamagedRead read) throws Exception {
+    do {
+      moveLeaderTo(cluster, victim);
+      Term term = cluster.getAdmin().getGroupStatus(GROUP).term();
+      read.run();
+      GroupStatus status = cluster.getAdmin().getGroupStatus(GROUP);
+      if (victim.equals(status.leader()) && status.term().equals(term)) {
+        assertThat(process.readLog())
+            .as("the log of %s, which led throughout term %s", victim, term)
+            .contains("event=VOLUME_CORRUPT");
+      }
+    } while (!process.hasLoggedEvent("VOLUME_CORRUPT"));
   }
 
   private ServerProcess restartOnEmptyVolume(MemberName member) throws Exception {

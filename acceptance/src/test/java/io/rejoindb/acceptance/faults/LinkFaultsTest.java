@@ -15,7 +15,6 @@ import io.rejoindb.testbed.cluster.Addresses;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -39,8 +38,7 @@ class LinkFaultsTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    Map<String, Object> settings = Clusters.createSettings(ELECTION_TIMEOUT);
-    cluster = clusters.start(clusters.create(Clusters.createLayout(1, 1), 1, settings));
+    cluster = clusters.startProxiedGroup(1, ELECTION_TIMEOUT);
     load = clusters.startLoad(cluster);
     members = listLeaderFirst(cluster);
   }

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,8 +42,7 @@ class TwinsTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    Map<String, Object> settings = Clusters.createSettings(ELECTION_TIMEOUT);
-    cluster = clusters.start(clusters.create(Clusters.createLayout(1, 0), 1, settings));
+    cluster = clusters.startProxiedGroup(0, ELECTION_TIMEOUT);
     load = clusters.startLoad(cluster);
     members = listLeaderFirst(cluster);
   }

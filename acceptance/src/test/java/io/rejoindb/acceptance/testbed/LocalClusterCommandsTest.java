@@ -8,6 +8,7 @@ import com.google.gson.JsonParser;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.LoadReports;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.AddressFile;
@@ -43,16 +44,7 @@ class LocalClusterCommandsTest {
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
     JsonObject report = JsonParser.parseString(result.output()).getAsJsonObject();
-    assertThat(report.keySet())
-        .contains(
-            "writes_per_second",
-            "reads_per_second",
-            "write_p99_ms",
-            "worst_group_write_p99_ms",
-            "read_p99_ms",
-            "longest_write_stall_ms",
-            "failed_request_count");
-    assertThat(report.get("violation_count").getAsLong()).isZero();
+    LoadReports.assertCompleteWithoutViolation(report);
     assertThat(report.get("checked_operation_count").getAsLong()).isGreaterThan(1000);
     assertThat(report.getAsJsonObject("fault_counts").keySet()).isNotEmpty();
     assertThat(Directories.isEmpty(directory)).isTrue();
