@@ -3,7 +3,6 @@ package io.rejoindb.cli;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.cli.backup.BackupManifest;
 import io.rejoindb.cli.backup.ClusterBackup;
-import io.rejoindb.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +32,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--parallel",
+      converter = PositiveIntegerConverter.class,
       defaultValue = "4",
       paramLabel = "COUNT",
       description = "How many groups to copy at once (default: ${DEFAULT-VALUE}).")
@@ -47,9 +47,6 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (parallelism < 1) {
-      throw new ConfigException("--parallel must be at least 1, but is " + parallelism);
-    }
     ClusterBackup.Options options =
         new ClusterBackup.Options(parallelism, timeout, report::printProgress);
     ClusterBackup.Result result =

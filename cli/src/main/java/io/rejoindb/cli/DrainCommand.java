@@ -67,11 +67,13 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private Set<MemberName> findResidents(AdminClient client) {
+    // The address file brackets an IPv6 address, and an Address does not.
+    String bareHost = host.strip().replaceFirst("^\\[(.*)]$", "$1");
     Set<MemberName> names =
         client.getStatus().groups().stream()
             .flatMap(group -> group.members().stream())
             .filter(member ->
-                member.address() != null && member.address().host().equalsIgnoreCase(host.strip()))
+                member.address() != null && member.address().host().equalsIgnoreCase(bareHost))
             .map(MemberStatus::name)
             .collect(Collectors.toSet());
     if (names.isEmpty()) {

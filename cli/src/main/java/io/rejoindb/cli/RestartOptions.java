@@ -4,7 +4,6 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.operation.RollingRestart;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
-import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +16,7 @@ import picocli.CommandLine.Option;
 final class RestartOptions {
   @Option(
       names = "--parallel",
+      converter = PositiveIntegerConverter.class,
       paramLabel = "N",
       description = "How many groups to work on at once (default: ${DEFAULT-VALUE}).")
   int parallelGroupCount = 20;
@@ -38,9 +38,6 @@ final class RestartOptions {
       List<GroupId> groups,
       Predicate<MemberStatus> filter,
       ReportOptions report) {
-    if (parallelGroupCount < 1) {
-      throw new ConfigException("--parallel must be at least 1, but is " + parallelGroupCount);
-    }
     RollingRestart.Result result =
         new RollingRestart(
                 client, new ShellHook(hook, stepTimeout), stepTimeout, report::printProgress)

@@ -4,17 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonParser;
 import io.rejoindb.config.AddressFile;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RootCommandTest {
   private final StringWriter output = new StringWriter();
@@ -47,6 +56,7 @@ class RootCommandTest {
           init --config c --timeout 5                          | expected a duration
           force-recover --config c --group 0                   | --accept-data-loss
           force-recover --config c --accept-data-loss=false    | requires --accept-data-loss
+          drain --config c --parallel 0 db1                    | expected a positive integer
           replica --config c --name a --volume v --listen db1  | expected HOST:PORT
           """)
   void explainsABadCommandLineWithoutAStackTrace(String commandLine, String expectedMessage) {
@@ -98,6 +108,22 @@ class RootCommandTest {
             AddressFile.readAddresses(
                 Files.writeString(directory.resolve("placed"), output.toString())))
         .hasSize(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[::1]", "::1"})
+  void drainFindsTheMembersOfAnIpv6Host(String host) throws IOException {
+    try (PortRange unusedPorts = PortRange.reserve(Ports.PORTS_PER_PROCESS)) {
+      var addresses =
+          Map.of(new MemberName("orders-0-0"), new Address("::1", unusedPorts.getBasePort()));
+      ClusterConfig config =
+          ConfigCreator.createCluster(
+              directory, new ClusterLayout("orders", 1, 3, 0), addresses, Map.of());
+
+      execute("drain", "--config", config.getFile().toString(), "--timeout", "1ms", host);
+    }
+
+    assertThat(errorOutput.toString()).contains("Moving the leaders of 1 group off " + host);
   }
 
   private int execute(String... arguments) {
