@@ -19,7 +19,8 @@ run_ycsb() {
     "recordcount=${RECORD_COUNT:-100000}" dataintegrity=true "$@"; do
     options+=(-p "$property")
   done
-  (exec_java -cp "$(get_class_path ycsb)" site.ycsb.Client -threads "${THREAD_COUNT:-64}" \
+  # A heap that grows during a run stalls the client for its page faults.
+  (exec_java -Xms2g -Xmx2g -XX:+AlwaysPreTouch -cp "$(get_class_path ycsb)" site.ycsb.Client -threads "${THREAD_COUNT:-64}" \
     -db io.rejoindb.benchmarks.ycsb.RejoinDbBinding "${options[@]}" "${extra_options[@]}") \
     >"$output_file" 2>"$output_file.log"
   if ! grep -q 'Return=OK' "$output_file" || grep 'Return=' "$output_file" | grep -v 'Return=OK'; then

@@ -1,5 +1,6 @@
 package io.rejoindb.benchmarks;
 
+import io.rejoindb.benchmarks.operations.ExactlyOnceCommand;
 import io.rejoindb.benchmarks.operations.OperationsCommand;
 import io.rejoindb.cli.RootCommand;
 import picocli.CommandLine;
@@ -15,7 +16,8 @@ import picocli.CommandLine.ScopeType;
       PeerCommand.Etcd.class,
       PeerCommand.Jraft.class,
       RollbackCommand.class,
-      OperationsCommand.class
+      OperationsCommand.class,
+      ExactlyOnceCommand.class
     })
 public final class DriverMain {
   @Option(
