@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * been applied, which decides whether it may be retried and how it fails.
  */
 final class Call<T> implements Request {
+  static final String UNDECODABLE_REASON = "got a reply that cannot be decoded";
+
   private static final System.Logger LOGGER = System.getLogger(RejoinClient.class.getName());
   private static final byte[] ONCE_COMMAND = Arguments.encode("RJ.ONCE");
 
@@ -146,12 +148,16 @@ final class Call<T> implements Request {
     if (isDone) {
       return;
     }
-    String message = command + " " + reason + (cause == null ? "" : ": " + cause.getMessage());
+    String message = describeFailure(command, reason, cause);
     RejoinException failure =
         mayBeApplied()
             ? new UnknownOutcomeException(message, token, cause)
             : new NotAppliedException(message, cause);
     complete(() -> callback.onFailure(failure));
+  }
+
+  static String describeFailure(Command<?> command, String reason, @Nullable Throwable cause) {
+    return command + " " + reason + (cause == null ? "" : ": " + cause.getMessage());
   }
 
   private boolean mayBeApplied() {
@@ -164,7 +170,7 @@ final class Call<T> implements Request {
       result = command.decoder.apply(reply);
     } catch (RuntimeException e) {
       hasAmbiguousAttempt = true;
-      fail("got a reply that cannot be decoded", e);
+      fail(UNDECODABLE_REASON, e);
       return;
     }
     complete(() -> callback.onSuccess(result));

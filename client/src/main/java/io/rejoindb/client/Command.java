@@ -98,6 +98,11 @@ public final class Command<T> {
     return new Command<>(arguments, kind, decoder, token, timeout, true);
   }
 
+  /** Returns a copy whose result is the reply itself. */
+  Command<Reply> withoutDecoder() {
+    return new Command<>(arguments, kind, Function.identity(), token, timeout, hasLargeReply);
+  }
+
   byte[] getKey() {
     return arguments[1];
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,8 +53,21 @@ public final class RejoinClient implements AutoCloseable {
    */
   public <T> T execute(Command<T> command) {
     checkNotOnIoThread("execute");
+    if (command.kind != Command.Kind.READ) {
+      return waitForResult(submit(command));
+    }
+    // The waiting thread builds the result, which for a page costs as much as parsing the reply.
+    Reply reply = waitForResult(submit(command.withoutDecoder()));
     try {
-      return submit(command).join();
+      return command.decoder.apply(reply);
+    } catch (RuntimeException e) {
+      throw new NotAppliedException(Call.describeFailure(command, Call.UNDECODABLE_REASON, e), e);
+    }
+  }
+
+  private static <T> T waitForResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
     } catch (CompletionException e) {
       RejoinException failure = (RejoinException) Objects.requireNonNull(e.getCause());
       failure.fillInStackTrace();

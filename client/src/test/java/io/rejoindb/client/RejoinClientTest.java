@@ -95,6 +95,16 @@ class RejoinClientTest {
   }
 
   @Test
+  void replyOfAnotherTypeFailsAReadAsNotAppliedAndAWriteAsUnknown() {
+    first.script.addAll(List.of(Reply.OK, Reply.OK));
+
+    assertThatThrownBy(() -> client.execute(READ))
+        .isExactlyInstanceOf(NotAppliedException.class)
+        .hasMessageContaining("cannot be decoded");
+    assertThatThrownBy(() -> client.execute(WRITE)).isInstanceOf(UnknownOutcomeException.class);
+  }
+
+  @Test
   void followsARedirectAndRemembersTheLeader() {
     electLeader(third);
 

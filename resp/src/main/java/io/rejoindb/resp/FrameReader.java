@@ -40,8 +40,16 @@ final class FrameReader {
       lineLength = 0;
     }
     int end = in.writerIndex();
-    for (int index = in.readerIndex(); index < end; index++) {
-      byte value = in.getByte(index);
+    long word = 0;
+    int wordEnd = 0;
+    for (int index = in.readerIndex(); index < end; index++, word >>>= Byte.SIZE) {
+      // Each call on a buffer checks its state and bounds, and most lines fit in one word.
+      if (index >= wordEnd) {
+        boolean isWhole = end - index >= Long.BYTES;
+        word = isWhole ? in.getLongLE(index) : in.getByte(index);
+        wordEnd = index + (isWhole ? Long.BYTES : 1);
+      }
+      byte value = (byte) word;
       if (value == '\n') {
         in.readerIndex(index + 1);
         if (lineLength > 0 && line[lineLength - 1] == '\r') {
@@ -133,6 +141,13 @@ final class FrameReader {
   }
 
   private boolean readTerminator(ByteBuf in, long length) {
+    if (payloadOffset == length
+        && in.isReadable(TERMINATOR_BYTES)
+        && in.getShort(in.readerIndex()) == RespEncoder.CRLF) {
+      in.skipBytes(TERMINATOR_BYTES);
+      payloadOffset = 0;
+      return true;
+    }
     while (in.isReadable()) {
       if (in.readByte() != (payloadOffset == length ? '\r' : '\n')) {
         throw new RespProtocolException("expected CRLF after a bulk string of length " + length);

@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 
 /** Writes RESP frames. For whole replies, see {@link Reply#encode}. */
 public final class RespEncoder {
-  private static final int CRLF = ('\r' << 8) | '\n';
+  static final int CRLF = ('\r' << 8) | '\n';
 
   private RespEncoder() {}
 
@@ -43,20 +43,24 @@ public final class RespEncoder {
     out.writeShort(CRLF);
   }
 
+  /** Each call on a buffer checks its state and bounds, so a short header takes only one or two. */
   static void writeHeader(ByteBuf out, char type, long value) {
-    out.writeByte(type);
-    if (value >= 0 && value <= Integer.MAX_VALUE) {
-      writeDigits(out, (int) value);
+    if (value >= 0 && value < 10) {
+      out.writeInt(type << 24 | ('0' + (int) value) << 16 | CRLF);
+    } else if (value >= 0 && value < 100_000) {
+      long header = CRLF;
+      int bitCount = Short.SIZE;
+      for (int rest = (int) value; rest > 0; rest /= 10, bitCount += Byte.SIZE) {
+        header |= (long) ('0' + rest % 10) << bitCount;
+      }
+      header |= (long) type << bitCount;
+      int paddingBitCount = Long.SIZE - Byte.SIZE - bitCount;
+      out.writeLong(header << paddingBitCount);
+      out.writerIndex(out.writerIndex() - paddingBitCount / Byte.SIZE);
     } else {
+      out.writeByte(type);
       out.writeCharSequence(Long.toString(value), US_ASCII);
+      out.writeShort(CRLF);
     }
-    out.writeShort(CRLF);
-  }
-
-  private static void writeDigits(ByteBuf out, int value) {
-    if (value >= 10) {
-      writeDigits(out, value / 10);
-    }
-    out.writeByte('0' + value % 10);
   }
 }

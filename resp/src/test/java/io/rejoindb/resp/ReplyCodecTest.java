@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -67,6 +68,17 @@ class ReplyCodecTest {
         .isEqualTo("*2\r\n$3\r\nkey\r\n*4\r\n$-1\r\n*-1\r\n:-7\r\n$2\r\né\r\n");
     assertThat(new String(encode(SAMPLE, RespVersion.RESP3), UTF_8))
         .isEqualTo("%1\r\n$3\r\nkey\r\n~4\r\n_\r\n_\r\n:-7\r\n=6\r\ntxt:é\r\n");
+  }
+
+  @Test
+  void encodesAndDecodesConsecutiveHeadersOfEveryShortLength() {
+    List<Reply> integers = LongStream.rangeClosed(-10, 100_010).mapToObj(Reply::integer).toList();
+    StringBuilder expected = new StringBuilder("*" + integers.size() + "\r\n");
+    LongStream.rangeClosed(-10, 100_010).forEach(value -> expected.append(":" + value + "\r\n"));
+    byte[] encoded = encode(Reply.array(integers), RespVersion.RESP2);
+    assertThat(new String(encoded, UTF_8)).isEqualTo(expected.toString());
+    assertThat(Fragments.decodeAll(encoded, 1001, new ReplyDecoder()::decode))
+        .containsExactly(Reply.array(integers));
   }
 
   @Test

@@ -40,6 +40,9 @@ public final class TokenTable {
   private final LinkedHashMap<UUID, TokenStream> streams = new LinkedHashMap<>(16, 0.75f, true);
   private final List<TokenStream> streamsWithPendingRuns = new ArrayList<>();
 
+  /** The most recently used of {@link #streams}. Consecutive requests tend to share it. */
+  private @Nullable TokenStream lastStream;
+
   TokenTable(RowOverlay overlay, KeyspaceMetadata metadata, TokenPolicy policy) {
     this.overlay = overlay;
     this.metadata = metadata;
@@ -150,8 +153,14 @@ public final class TokenTable {
       return null;
     }
     ByteBuffer bytes = ByteBuffer.wrap(token);
-    return streams.computeIfAbsent(
-        new UUID(bytes.getLong(1), bytes.getLong(1 + Long.BYTES)), this::loadStream);
+    long highBits = bytes.getLong(1);
+    long lowBits = bytes.getLong(1 + Long.BYTES);
+    if (lastStream == null
+        || lastStream.id.getMostSignificantBits() != highBits
+        || lastStream.id.getLeastSignificantBits() != lowBits) {
+      lastStream = streams.computeIfAbsent(new UUID(highBits, lowBits), this::loadStream);
+    }
+    return lastStream;
   }
 
   private TokenStream loadStream(UUID id) {
