@@ -7,9 +7,10 @@ import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowSnapshot;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Supplier;
 
-/** Reads of one connection that share a leadership confirmation. They are executed in order. */
+/** Reads of one connection that share a leadership confirmation. They take effect in order. */
 final class ReadBatch extends RequestBatch {
   /** A worker hands a batch back after this much data, so that others get their turn. */
   private static final long MAX_BYTES_PER_TURN = 1 << 20;
@@ -58,8 +59,23 @@ final class ReadBatch extends RequestBatch {
 
   TurnResult executeOnSnapshot(RocksStateStore store) {
     try (RowSnapshot snapshot = store.tryOpenSnapshot()) {
-      return snapshot == null ? TurnResult.FAILED : executeRequests(() -> snapshot, true);
+      if (snapshot == null) {
+        return TurnResult.FAILED;
+      }
+      return isNextRequestScan && tryExecuteInParallel(snapshot)
+          ? TurnResult.YIELDED
+          : executeRequests(() -> snapshot, true);
     }
+  }
+
+  /** Shares the requests with the other workers of this pool. Returns whether any was executed. */
+  private boolean tryExecuteInParallel(RowSnapshot snapshot) {
+    List<Request> remaining = requests.subList(executedCount, requests.size());
+    int count =
+        new ParallelReads(remaining, snapshot, timeMillis, MAX_BYTES_PER_TURN)
+            .execute(ForkJoinTask.getPool());
+    executedCount += count;
+    return count > 0;
   }
 
   private TurnResult executeRequests(Supplier<RowReader> rows, boolean canScan) {

@@ -6,7 +6,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 /**
  * The threads for reads that may block on the disk. They start on demand and end when idle. Scans
  * and prefetches have their own, so that they cannot hold up reads by key. A connection has one
- * task at most.
+ * task at most, which idle workers may join ({@link ParallelReads}).
  */
 final class ReadWorkers {
   private static final int THREAD_COUNT =

@@ -11,6 +11,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ScanTest extends ServingFixture {
+  /** The pages are executed in parallel, in several turns, and one of them needs a log entry. */
+  @Test
+  void pipelinedPagesAreAllRightThoughOneMeetsAnExpiredKey() {
+    String padding = "x".repeat(40_000);
+    callAll(300, index -> "SET {t}%03d %s".formatted(index, padding));
+    client.call("PEXPIRE {t}150 3600000");
+    leader.timeMillis.addAndGet(7_200_000);
+
+    List<String> pages =
+        callAll(298, index -> "RJ.RANGE {t} LIMIT 1 AFTER {t}%03d".formatted(index));
+
+    for (int index = 0; index < pages.size(); index++) {
+      int expectedNumber = index == 149 ? 151 : index + 1;
+      assertThat(pages.get(index)).startsWith("[{t}%03d [[".formatted(expectedNumber));
+    }
+  }
+
   @Test
   void scanReturnsEveryKeyOnceThroughFailovers() {
     List<String> keys =

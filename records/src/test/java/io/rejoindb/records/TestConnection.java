@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
@@ -138,6 +139,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
       case Reply.Null _ -> "nil";
       case Reply.Array array -> formatElements(array.elements(), "[", "]");
       case Reply.Map map -> formatElements(map.keysAndValues(), "{", "}");
+      case Reply.EncodedMap map -> format(TokenResult.of(0, map).decodeReply());
       default -> reply.toString();
     };
   }

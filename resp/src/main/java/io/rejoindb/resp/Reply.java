@@ -91,6 +91,19 @@ public sealed interface Reply {
     }
   }
 
+  /**
+   * A {@link Map} whose elements are the first {@code length} bytes of {@code elements}, from an
+   * {@link EncodedMapBuilder}. A decoder never returns this type.
+   */
+  record EncodedMap(int pairCount, byte[] elements, int length) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      boolean isResp3 = version == RespVersion.RESP3;
+      RespEncoder.writeHeader(out, isResp3 ? '%' : '*', isResp3 ? pairCount : 2L * pairCount);
+      out.writeBytes(elements, 0, length);
+    }
+  }
+
   /** A single line. CR and LF in {@code text} are encoded as spaces. */
   record SimpleString(String text) implements Reply {
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
@@ -79,6 +80,19 @@ class ReplyCodecTest {
     assertThat(new String(encoded, UTF_8)).isEqualTo(expected.toString());
     assertThat(Fragments.decodeAll(encoded, 1001, new ReplyDecoder()::decode))
         .containsExactly(Reply.array(integers));
+  }
+
+  @Property(tries = 200, seed = "1")
+  void encodedMapHasTheEncodingOfAMap(@ForAll List<byte[]> values, @ForAll RespVersion version) {
+    EncodedMapBuilder builder = new EncodedMapBuilder(0);
+    List<Reply> elements = new ArrayList<>();
+    for (byte[] value : values) {
+      int keyLength = value.length / 3;
+      builder.addBulk(value, keyLength, keyLength);
+      builder.addBulk(value, 0, value.length);
+      elements.addAll(List.of(Reply.bulk(value, keyLength, keyLength), Reply.bulk(value)));
+    }
+    assertThat(encode(builder.build(), version)).isEqualTo(encode(Reply.map(elements), version));
   }
 
   @Test

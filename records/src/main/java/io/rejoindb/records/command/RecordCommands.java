@@ -99,6 +99,9 @@ final class RecordCommands {
   }
 
   private static Reply readValue(KeyspaceReader keyspace, StoredRecord record) {
+    if (record.isSmallHash()) {
+      return record.encodeSmallHash();
+    }
     return record.isString()
         ? Replies.ofString(record)
         : Reply.map(Replies.flattenFields(keyspace.openHash(record).readAllFields()));

@@ -32,7 +32,7 @@ public class HashReader {
 
   HashReader(KeyspaceReader keyspace, @Nullable StoredRecord record) {
     this.keyspace = keyspace;
-    if (record != null && record.getEncoding() == StoredRecord.SMALL_HASH) {
+    if (record != null && record.isSmallHash()) {
       smallFields = SmallHashCodec.decodeFields(record.wrapBody());
     } else {
       smallFields = new ArrayList<>();

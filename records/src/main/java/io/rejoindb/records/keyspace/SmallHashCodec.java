@@ -1,5 +1,7 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.resp.EncodedMapBuilder;
+import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,18 @@ final class SmallHashCodec {
       fields.add(new HashField(readString(body), readString(body)));
     }
     return fields;
+  }
+
+  /** Converts the body that starts at {@code offset} of {@code row}. */
+  static Reply convertToReply(byte[] row, int offset) {
+    ByteBuffer body = ByteBuffer.wrap(row);
+    EncodedMapBuilder map = new EncodedMapBuilder(row.length - offset);
+    for (int position = offset; position < row.length; ) {
+      int length = body.getShort(position);
+      map.addBulk(row, position + Short.BYTES, length);
+      position += Short.BYTES + length;
+    }
+    return map.build();
   }
 
   private static byte[] readString(ByteBuffer body) {

@@ -79,6 +79,15 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
         : Reply.bulk(row, HEADER_SIZE, row.length - HEADER_SIZE);
   }
 
+  public boolean isSmallHash() {
+    return getEncoding() == SMALL_HASH;
+  }
+
+  /** Returns the fields of a small hash as a map, without creating an object for each. */
+  public Reply encodeSmallHash() {
+    return SmallHashCodec.convertToReply(row, HEADER_SIZE);
+  }
+
   byte getEncoding() {
     return row[0];
   }
