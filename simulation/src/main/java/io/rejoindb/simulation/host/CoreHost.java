@@ -141,6 +141,14 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     }
   }
 
+  @Override
+  public void deliverMessage(Peer sender, Envelope envelope) {
+    deliver(core -> {
+      cluster.notifyObservers(observer -> observer.onMessageReceived(this, sender, envelope));
+      core.onMessage(sender, envelope);
+    });
+  }
+
   private void runScheduledPass() {
     passScheduled = false;
     runPass();

@@ -31,6 +31,9 @@ public interface Observer {
 
   default void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {}
 
+  /** The core is about to handle {@code envelope}. */
+  default void onMessageReceived(CoreHost core, Peer sender, Envelope envelope) {}
+
   default void onReplicaEvent(CoreHost core, ReplicaEvent event) {}
 
   default void onServingStarted(CoreHost core, ServingSession session) {}

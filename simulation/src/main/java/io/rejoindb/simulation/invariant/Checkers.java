@@ -21,11 +21,13 @@ public record Checkers(
   public static Checkers attach(Cluster cluster, int dataSeatCount, int witnessCount, Scope scope) {
     Generations generations = new Generations();
     CommittedLog committedLog = new CommittedLog();
+    HeldDeclarations heldDeclarations = new HeldDeclarations();
     FaultBound faultBound =
         new FaultBound(
             cluster.getEnvironment().trace(),
             generations,
             committedLog,
+            heldDeclarations,
             dataSeatCount,
             witnessCount);
     OnlyProvenReplicasCount provenReplicas = new OnlyProvenReplicasCount(generations);
@@ -45,6 +47,7 @@ public record Checkers(
       committedLog.addListener(new MembershipMovesOneStep());
     }
     cluster.addObserver(committedLog);
+    cluster.addObserver(heldDeclarations);
     cluster.addObserver(faultBound);
     committedLog.addListener(faultBound);
     return new Checkers(generations, committedLog, faultBound, provenReplicas);

@@ -3,26 +3,32 @@ package io.rejoindb.simulation.invariant;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.kernel.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the commits of all replicas, and reports each entry of each history once, in order. */
+/**
+ * Merges the commits of all replicas, and reports each entry of each history once, in order. Only
+ * what a forced history inherits may be left out.
+ */
 public final class CommittedLog implements Observer {
   /** What wrote a membership. */
   public enum Origin {
     /** A leader, under rules 2 and 3. */
     LEADER,
-    /** A recovery of the initial history: the membership is the first entry of its term. */
+    /** An ordinary recovery: the membership is the first entry of its term. */
     RECOVERY,
-    /** {@code init}, or a recovery of a later history, which may be the forced one. */
+    /** {@code init}, or a recovery before a forced history has served. */
     OPERATOR
   }
 
@@ -39,6 +45,7 @@ public final class CommittedLog implements Observer {
 
   private final List<Listener> listeners = new ArrayList<>();
   private final Map<HistoryId, LogPosition> lastPositions = new HashMap<>();
+  private final Map<HistoryId, LogIndex> firstServedIndexes = new HashMap<>();
   private @Nullable HistoryId newestHistory;
   private @Nullable Membership membership;
 
@@ -56,6 +63,11 @@ public final class CommittedLog implements Observer {
   }
 
   @Override
+  public void onServingStarted(CoreHost core, ServingSession session) {
+    firstServedIndexes.putIfAbsent(session.history().id(), session.startIndex());
+  }
+
+  @Override
   public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> entries) {
     if (!lastPositions.containsKey(history)) {
       newestHistory = history;
@@ -68,7 +80,11 @@ public final class CommittedLog implements Observer {
       LogPosition last = lastPositions.getOrDefault(history, LogPosition.ZERO);
       if (entry.index().isAfter(last.index())) {
         if (!entry.index().equals(last.index().next())) {
-          membership = null; // A forced history is replayed in part: a snapshot hid the steps.
+          if (isPastForce(core, history, entry)) {
+            throw Violation.createFor(
+                this, core + " commits " + entry.position() + " after " + last);
+          }
+          membership = null; // The entries in between were applied under an earlier history.
         }
         lastPositions.put(history, entry.position());
         reportEntry(core, history, entry, entry.position().term().isAfter(last.term()));
@@ -76,13 +92,18 @@ public final class CommittedLog implements Observer {
     }
   }
 
+  /** Returns whether {@code entry} can be neither inherited by a forced history nor its first. */
+  private boolean isPastForce(CoreHost core, HistoryId history, LogEntry entry) {
+    History coreHistory = core.getStorage().getHistory();
+    LogIndex servedIndex = firstServedIndexes.get(history);
+    return (coreHistory != null && coreHistory.epoch() == 0)
+        || (servedIndex != null && entry.index().isAfter(servedIndex));
+  }
+
   private void reportEntry(CoreHost core, HistoryId history, LogEntry entry, boolean startsTerm) {
     if (entry instanceof MembershipEntry membershipEntry) {
-      History coreHistory = core.getStorage().getHistory();
-      boolean initialHistory =
-          coreHistory != null && coreHistory.epoch() == 0 && membership != null;
-      Origin origin =
-          !startsTerm ? Origin.LEADER : initialHistory ? Origin.RECOVERY : Origin.OPERATOR;
+      boolean isOrdinary = membership != null && isPastForce(core, history, entry);
+      Origin origin = !startsTerm ? Origin.LEADER : isOrdinary ? Origin.RECOVERY : Origin.OPERATOR;
       Change change = new Change(membership, membershipEntry, origin);
       membership = membershipEntry.membership();
       core.recordDecision(() -> "commits " + entry.position() + " " + membershipEntry.membership());

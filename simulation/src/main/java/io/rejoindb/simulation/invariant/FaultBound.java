@@ -36,10 +36,8 @@ import org.jspecify.annotations.Nullable;
  * recovery appends its membership while a majority is damaged.
  */
 public final class FaultBound implements Observer, CommittedLog.Listener {
-  private record HeldDeclaration(CoreHost holder, MemberName name) {}
-
   private final Map<MemberName, Member> declaredMembers = new HashMap<>();
-  private final Set<HeldDeclaration> heldDeclarations = new HashSet<>();
+  private final HeldDeclarations heldDeclarations;
   private final Trace trace;
   private final Generations generations;
   private final CommittedLog committedLog;
@@ -60,11 +58,13 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       Trace trace,
       Generations generations,
       CommittedLog committedLog,
+      HeldDeclarations heldDeclarations,
       int dataSeatCount,
       int witnessCount) {
     this.trace = trace;
     this.generations = generations;
     this.committedLog = committedLog;
+    this.heldDeclarations = heldDeclarations;
     this.dataSeatCount = dataSeatCount;
     this.seats = Stream.generate(SeatDamage::new).limit(dataSeatCount + witnessCount).toList();
   }
@@ -161,12 +161,10 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     switch (event.kind()) {
       case ADMITTED ->
           getSeat(core.getProcess().getMember()).removeUnaccounted(core.getProcess(), lastProposed);
-      case DECLARED_LOST -> heldDeclarations.add(new HeldDeclaration(core, event.member()));
       case RECOVERY_USED_DECLARATION -> {
-        // A declaration that did not come from the operator to this process is no excuse.
+        // A declaration that this process is not entitled to hold is no excuse.
         Member declared = declaredMembers.get(event.member());
-        if (declared != null
-            && heldDeclarations.contains(new HeldDeclaration(core, event.member()))) {
+        if (declared != null && heldDeclarations.isHeld(core, event.member())) {
           markNewDamage(declared);
         }
       }

@@ -103,7 +103,7 @@ public final class Endpoint {
 
   void receive(Endpoint source, Envelope envelope) {
     if (!closed && connections.contains(source)) {
-      receiver.deliver(replica -> replica.onMessage(source.peer, envelope));
+      receiver.deliverMessage(source.peer, envelope);
     }
   }
 

@@ -1,5 +1,9 @@
 package io.rejoindb.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ExitCause;
@@ -50,6 +54,37 @@ final class WitnessScenarios {
     script.requireRefusal();
     script.restart("W");
     script.requireWrite();
+  }
+
+  /**
+   * In a group of three, A begins to replace C by a clone, unseen by C and the witness, which are
+   * then cut off. If the others recover without the witness, it later stands in for A beside the
+   * old C and a rolled-back B.
+   */
+  static void cutOffWitnessWithZombie(Script script) {
+    List<ReplicaProcess> side = script.listProcesses("CW");
+    var backup = script.copyVolumes("B");
+    Peer original = requireNonNull(side.getFirst().getCore()).getIdentity().self();
+    script.dropMessages((_, recipient, message) ->
+        switch (message) {
+          case Message.Append append -> recipient.equals(original) && !append.entries().isEmpty();
+          case Message.WitnessUpdate update -> update.membership() != null;
+          default -> false;
+        });
+    script.startOn(script.copyVolumes("C"));
+    script.requireEvent(ReplicaEvent.Kind.DISPLACED);
+    script.partition(side);
+    boolean wroteWithoutWitness = script.tryWrite();
+    if (wroteWithoutWitness) {
+      // Only that write repairs C. Without it, rolling B back would exceed the fault bound.
+      script.settle();
+      script.cutPower("ABC");
+      script.heal();
+      script.startOn(backup);
+      script.tryWrite();
+    }
+    script.check("no write commits without the witness", !wroteWithoutWitness);
+    side.getFirst().crash(ExitCause.KILLED);
   }
 
   /**

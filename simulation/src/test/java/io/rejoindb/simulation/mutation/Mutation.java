@@ -161,6 +161,13 @@ enum Mutation {
           "&& heardCount >= Quorum.getSize(membership)",
           ""),
       new Patch("consensus.recovery.RecoveryMembership", "voterShortfall <= 0 &&", "")),
+  UNHEARD_WITNESS_BECOMES_PLACEHOLDER(
+      Scenario.CUT_OFF_WITNESS_WITH_ZOMBIE,
+      new Patch(
+          "consensus.recovery.RecoveryMembership",
+          "return evidence.isHeard(seat) ||",
+          "return (seat.isWitness() && evidence.listMissingMembers().isEmpty())"
+              + " || evidence.isHeard(seat) ||")),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
       new Patch("consensus.recovery.RecoveryConditions", "&& witnessAhead.isEmpty()", ""),

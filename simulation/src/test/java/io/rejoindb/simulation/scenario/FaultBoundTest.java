@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -15,9 +19,12 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.kernel.Violation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The accounting of "damaged" and "repaired", on which the meaning of a passed seed rests. */
 class FaultBoundTest {
@@ -148,6 +155,72 @@ class FaultBoundTest {
     script.heal();
     script.restart("E");
     script.requireConvergence();
+  }
+
+  /**
+   * The others cannot tell a dead A and restarted D and E from this, so it must count as damage.
+   */
+  @Test
+  void recoveryThatUsesDeclarationOfServingLeaderEndsRun() {
+    List<ReplicaProcess> servingSide = script.listProcesses("ADE");
+    script.partition(servingSide);
+    script.startOn(script.copyVolumes("DE"));
+    group.environment().loop().runFor(3 * EventLoop.SECOND);
+    group.operator().declareLost(servingSide.getFirst().getMember(), _ -> true);
+    // With the disks of the other side hung, A is repaired before any recovery.
+    script.setDisksHung("BCDE", true);
+    script.requireWrite();
+    script.settle();
+    assertThat(listDamagedNames()).containsExactly("D", "E");
+
+    script.setDisksHung("BCDE", false);
+
+    assertThatThrownBy(() -> script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED))
+        .isInstanceOf(BeyondFaultBound.class);
+    assertThat(listDamagedNames()).containsExactly("A", "D", "E");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declarationIsNoExcuseOnceItsHolderHasHeardTheMember(boolean isMemberHeard) {
+    Member declared = group.scheduler().listMembers().getLast();
+    script.dropMessages(
+        (sender, recipient, _) -> (sender.name().value() + recipient.name()).matches("EB|BE"));
+    group.environment().loop().runFor(3 * EventLoop.SECOND);
+    group.operator().declareLost(declared, member -> member.toString().equals("B"));
+    if (isMemberHeard) {
+      script.heal();
+    }
+    script.requireWrite();
+    group.environment().loop().runFor(3 * EventLoop.SECOND);
+    assertThat(listDamagedNames()).isEmpty();
+
+    group
+        .checkers()
+        .faultBound()
+        .onReplicaEvent(
+            script.listProcesses("B").getFirst().getCore(),
+            new ReplicaEvent(ReplicaEvent.Kind.RECOVERY_USED_DECLARATION, declared.name(), ""));
+
+    assertThat(listDamagedNames()).isEqualTo(isMemberHeard ? List.of() : List.of("E"));
+  }
+
+  @Test
+  void gapInCommittedEntriesIsViolation() {
+    CoreHost leader = script.listProcesses("A").getFirst().getCore();
+    LogPosition last = leader.getStatus().commitPosition();
+    LogEntry entry =
+        new MembershipEntry(
+            new LogPosition(last.term(), last.index().next().next()),
+            group.checkers().committedLog().getMembership());
+
+    assertThatThrownBy(() ->
+            group
+                .checkers()
+                .committedLog()
+                .onEntriesCommitted(leader, leader.getStorage().getHistory().id(), List.of(entry)))
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("after " + last);
   }
 
   private List<String> listDamagedNames() {
