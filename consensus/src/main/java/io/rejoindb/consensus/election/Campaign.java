@@ -9,6 +9,8 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.ReplicaContext;
@@ -64,9 +66,21 @@ public final class Campaign {
       postponeBy(drawRetryDelay());
       attemptCount++;
       preVotes = new HashSet<>(Set.of(context.getName()));
-      context.broadcast(
-          new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition()));
+      context.broadcast(createPreVoteRequest());
     }
+  }
+
+  /**
+   * Asks {@code sender} again if it may have refused the pre-vote because it still had a leader.
+   */
+  public void onReport(Peer sender, Report report) {
+    if (preVotes != null && report.leader() == null && !preVotes.contains(sender.name())) {
+      context.send(sender, createPreVoteRequest());
+    }
+  }
+
+  private Message.VoteRequest createPreVoteRequest() {
+    return new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition());
   }
 
   /** Leaves the candidate that this process supports time to win. */
@@ -159,7 +173,16 @@ public final class Campaign {
   private long getStagger() {
     Membership membership = getMembership();
     int rank = context.getRank(membership, requireNonNull(membership.findSeat(context.getName())));
-    return (rank + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
+    int rivalCount =
+        membership.countSeats(seat -> isRival(seat) && context.getRank(membership, seat) < rank);
+    return (rivalCount + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
+  }
+
+  private boolean isRival(Seat seat) {
+    return seat.isVoter()
+        && !seat.isWitness()
+        && context.peers.getConnectedPeers().stream()
+            .anyMatch(peer -> peer.name().equals(seat.name()));
   }
 
   private long drawRetryDelay() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
@@ -37,6 +38,14 @@ final class Handover {
 
   boolean isActive() {
     return target != null;
+  }
+
+  /** Returns the target if this process has voted for it, which shows that it campaigns. */
+  @Nullable Peer findCampaigningTarget() {
+    GenerationId votedFor = context.state.getCurrent().votedFor();
+    return target != null && votedFor != null && votedFor.equals(target.getGeneration())
+        ? target.getPeer()
+        : null;
   }
 
   /** Returns whether the leader has served for a while since the last attempt timed out. */

@@ -48,6 +48,7 @@ final class Leader {
     this.planner = new MembershipPlanner(context, log, followers);
     this.reads = new ReadRounds(context, followers);
     this.handover = new Handover(context, log, followers);
+    followers.startTerm();
   }
 
   Term getTerm() {

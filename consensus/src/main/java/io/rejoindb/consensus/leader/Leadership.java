@@ -37,6 +37,8 @@ public final class Leadership {
   private @Nullable Leader leader;
   private @Nullable ServingSession session;
   private long sessionCount;
+  private @Nullable Peer successor;
+  private long successorDeadline;
 
   public Leadership(ReplicaContext context, ReplicatedLog log, AdmissionState admissionState) {
     this.context = context;
@@ -57,6 +59,11 @@ public final class Leadership {
 
   public boolean isServing() {
     return session != null;
+  }
+
+  /** Returns the process that this one has just handed over to, and which may not lead yet. */
+  public @Nullable Peer findSuccessor() {
+    return successor == null || context.timers.isDue(successorDeadline) ? null : successor;
   }
 
   public void startAfterElection() {
@@ -80,8 +87,10 @@ public final class Leadership {
 
   private void stepDown(String reason) {
     Leader former = leader;
+    successor = former == null ? null : former.getHandover().findCampaigningTarget();
     if (former != null) {
       leader = null;
+      successorDeadline = context.timers.now() + context.timing.electionTimeout();
       endSession();
       former.close();
       proposals.onLeadershipEnded(former.getTerm());

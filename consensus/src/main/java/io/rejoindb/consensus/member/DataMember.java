@@ -70,7 +70,8 @@ public final class DataMember implements MemberBehavior {
   }
 
   @Override
-  public void onReport(Report report) {
+  public void onReport(Peer sender, Report report) {
+    campaign.onReport(sender, report);
     activation.onReport(report);
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.leader.Leadership;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
@@ -7,21 +8,21 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.state.ReplicaContext;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the host when the membership's addresses or the leader that clients should use change. */
 final class HostNotifier {
   private final ReplicaContext context;
   private final LogView log;
-  private final BooleanSupplier isServing;
+  private final @Nullable Leadership leadership;
   private @Nullable MembershipEntry membership;
   private @Nullable LeaderHint leaderHint;
+  private @Nullable LeaderHint redirectTarget;
 
-  HostNotifier(ReplicaContext context, LogView log, BooleanSupplier isServing) {
+  HostNotifier(ReplicaContext context, LogView log, @Nullable Leadership leadership) {
     this.context = context;
     this.log = log;
-    this.isServing = isServing;
+    this.leadership = leadership;
   }
 
   @Nullable LeaderHint getLeaderHint() {
@@ -35,18 +36,26 @@ final class HostNotifier {
       membership = latest;
       context.ports.network().setMembership(latest.membership());
     }
-    LeaderHint hint = findLeaderHint();
-    if (!Objects.equals(hint, leaderHint)) {
-      leaderHint = hint;
+    leaderHint = findLeaderHint();
+    // A former leader's clients connect to its successor during the election, not after it.
+    LeaderHint hint =
+        leaderHint != null || leadership == null
+            ? leaderHint
+            : createHint(leadership.findSuccessor());
+    if (!Objects.equals(hint, redirectTarget)) {
+      redirectTarget = hint;
       context.ports.listener().onLeaderChanged(hint);
     }
   }
 
   private @Nullable LeaderHint findLeaderHint() {
-    if (isServing.getAsBoolean()) {
+    if (leadership != null && leadership.isServing()) {
       return new LeaderHint(context.getName(), context.identity.address(), context.getTerm());
     }
-    Peer leader = context.leaderContact.findLeader();
+    return createHint(context.leaderContact.findLeader());
+  }
+
+  private @Nullable LeaderHint createHint(@Nullable Peer leader) {
     Report report = leader == null ? null : context.peers.findReport(leader);
     return leader == null || report == null
         ? null

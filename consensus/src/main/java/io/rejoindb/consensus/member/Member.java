@@ -62,7 +62,7 @@ public final class Member {
     declarations = new LossDeclarations(context, log);
     fencing = new Fencing(context, log, admissionState);
     checkIn = new CheckIn(context, log, announcer);
-    notifier = new HostNotifier(context, log, this::isServing);
+    notifier = new HostNotifier(context, log, data == null ? null : data.leadership);
   }
 
   public boolean isServing() {

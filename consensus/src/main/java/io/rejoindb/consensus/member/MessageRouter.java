@@ -118,7 +118,7 @@ public final class MessageRouter {
         }
       }
     }
-    member.behavior.onReport(report);
+    member.behavior.onReport(sender, report);
     member.fencing.onReport(sender, report);
   }
 

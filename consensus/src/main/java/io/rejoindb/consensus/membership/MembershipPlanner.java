@@ -25,11 +25,17 @@ public final class MembershipPlanner {
   private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
   private final Map<MemberName, MemberName> replacements = new HashMap<>();
 
+  /**
+   * A membership entry makes every member review and announce, so reconnecting clients go first.
+   */
+  private final long firstRemovalTime;
+
   public MembershipPlanner(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
     this.context = context;
     this.log = log;
     this.followers = followers;
     this.admission = new Admission(context, followers);
+    this.firstRemovalTime = context.timers.now() + 2 * context.timing.heartbeatInterval();
   }
 
   /** Appends the next membership if one is due. The previous one must be settled. */
@@ -125,7 +131,9 @@ public final class MembershipPlanner {
     } else if (context.declarations.getAll().stream()
         .anyMatch(declaration -> declaration.appliesTo(seat))) {
       stepDown(change, seat, 0, "declared lost");
-    } else if (!seat.isWitness() && (seat.vacant() || context.peers.isGone(seat))) {
+    } else if (!seat.isWitness()
+        && (seat.vacant()
+            || (context.peers.isGone(seat) && context.timers.isDue(firstRemovalTime)))) {
       stepDown(change, seat, 1, "its process is gone");
     }
   }

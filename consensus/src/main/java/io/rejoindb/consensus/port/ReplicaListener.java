@@ -11,7 +11,10 @@ public interface ReplicaListener {
   /** The session has ended. Its proposals still get their outcomes. */
   void onServingStopped();
 
-  /** The serving leader that clients should be sent to has changed; null if none is known. */
+  /**
+   * The process that clients should be sent to has changed: the serving leader, or the candidate
+   * that this replica has handed over to. It is null if neither is known.
+   */
   void onLeaderChanged(@Nullable LeaderHint leader);
 
   void onEvent(ReplicaEvent event);

@@ -207,6 +207,12 @@ public final class Progress {
     catchUpStartTime = context.timers.now();
   }
 
+  /** Sends entries from {@code firstIndex} on without a probe. A mismatch starts one. */
+  void startStreamingAt(LogIndex firstIndex) {
+    nextIndex = firstIndex;
+    startStreaming();
+  }
+
   void startStreaming() {
     probing = false;
     needsSnapshot = false;

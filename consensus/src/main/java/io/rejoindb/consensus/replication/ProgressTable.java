@@ -39,6 +39,15 @@ public final class ProgressTable {
     return getLatestMembership().membership();
   }
 
+  /**
+   * Follows the connected processes, and assumes that they hold all but the term's first entry.
+   * That is usual after an election, and saves the two round trips of a probe.
+   */
+  public void startTerm() {
+    review();
+    progresses.forEach(progress -> progress.startStreamingAt(log.getLastIndex()));
+  }
+
   /** Starts and stops following the connected processes according to their reports. */
   public void review() {
     progresses.removeIf(
