@@ -199,9 +199,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     boolean isFinishing = client.isQuitting || (hasInputEnded && !reader.hasInput());
     if (isFinishing && writer.isIdle()) {
       channel.close();
-    } else if (shouldMove() && writer.isIdle() && router.isIdle()) {
-      moveToLoop(context.loops().chooseLoop(client.id));
-    } else if (shouldMove() && writer.getUnsentBytes() > 0 && moveTimer == null) {
+      return;
+    }
+    ConnectionLoop target = findMoveTarget();
+    if (target != null && writer.isIdle() && router.isIdle()) {
+      moveToLoop(target);
+    } else if (target != null && writer.getUnsentBytes() > 0 && moveTimer == null) {
       moveTimer =
           channel.eventLoop().schedule(this::advance, MOVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -250,15 +253,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   /** A connection stays where it is during its TLS handshake and until it has authenticated. */
-  private boolean shouldMove() {
-    return !loop.equals(context.loops().chooseLoop(client.id))
-        && hasReceivedCommand
-        && client.role != null;
+  private @Nullable ConnectionLoop findMoveTarget() {
+    ConnectionLoop target = context.loops().chooseLoop(client.id);
+    return !target.equals(loop) && hasReceivedCommand && client.role != null ? target : null;
   }
 
   /** The pause ends if the client takes no replies: it may be blocked in sending a pipeline. */
   private boolean isPausedForMove() {
-    return shouldMove() && (moveTimer == null || moveTimer.getDelay(TimeUnit.NANOSECONDS) > 0);
+    return findMoveTarget() != null
+        && (moveTimer == null || moveTimer.getDelay(TimeUnit.NANOSECONDS) > 0);
   }
 
   private void moveToLoop(ConnectionLoop target) {

@@ -74,6 +74,7 @@ final class RequestRouter implements RecordPipeline.Listener {
       }
       return;
     }
+    acceptReachedWatermark();
     if (canSubmit()) {
       while (!held.isEmpty()) {
         submit(held.remove());
@@ -151,6 +152,17 @@ final class RequestRouter implements RecordPipeline.Listener {
         && context.replica().findSession() != null;
   }
 
+  /** Only a failed check needs a quorum: the session's start index is known to be committed. */
+  private void acceptReachedWatermark() {
+    ClientWatermark watermark = client.unverifiedWatermark;
+    ServingSession session = context.replica().findSession();
+    if (watermark != null
+        && session != null
+        && watermark.isReachedBy(session.history(), session.startIndex())) {
+      client.unverifiedWatermark = null;
+    }
+  }
+
   private void submit(Exchange exchange) {
     submitted.add(exchange);
     pipeline.submit(exchange.getRequest());
@@ -169,11 +181,15 @@ final class RequestRouter implements RecordPipeline.Listener {
       while (!rejected.isEmpty()) {
         held.addFirst(rejected.removeLast());
       }
-      // The record service learns of the session's end first; submitting at once would spin.
       isSubmissionPaused = true;
-      loop.getEventLoop()
-          .schedule(this::resumeSubmission, RESUBMIT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      scheduleResubmission();
     }
+  }
+
+  /** A rejection can precede the news that the session has ended; submitting at once would spin. */
+  private void scheduleResubmission() {
+    loop.getEventLoop()
+        .schedule(this::resumeSubmission, RESUBMIT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void resumeSubmission() {
@@ -260,9 +276,7 @@ final class RequestRouter implements RecordPipeline.Listener {
 
     @Override
     public void onRejected() {
-      loop.getEventLoop()
-          .schedule(
-              RequestRouter.this::resumeSubmission, RESUBMIT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      scheduleResubmission();
     }
 
     private void finishCheck(@Nullable Reply error) {

@@ -169,7 +169,7 @@ final class Supervisor {
       node.callCore(group, Supervisor::beginShutdown);
     }
     while (isLeading() && System.nanoTime() < deadlineNanos) {
-      Thread.sleep(2);
+      Thread.sleep(RETRY_INTERVAL);
     }
     member.drainClients(DRAIN_TIMEOUT);
   }

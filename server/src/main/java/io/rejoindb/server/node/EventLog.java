@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs events and keeps the recent ones. Thread-safe. Lines are written on a thread that exists
- * only while there are some, so that a slow log file or a full pipe never blocks the caller.
+ * Logs events and keeps the recent ones. Thread-safe. Lines are written on another thread, so that
+ * a slow log file or a full pipe never blocks the caller. That thread is permanent: starting one
+ * waits until it has been scheduled, and events come when a failover is in progress.
  */
 public final class EventLog {
   static final int MAX_RECENT_EVENT_COUNT = 200;
@@ -27,9 +28,9 @@ public final class EventLog {
   private final Deque<LoggedEvent> recentEvents = new ArrayDeque<>();
   private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
-          0,
           1,
-          5,
+          1,
+          0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MAX_UNWRITTEN_LINE_COUNT),
           Thread.ofPlatform().name("event-log").daemon().factory(),

@@ -44,6 +44,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   private Runnable sessionListener;
   private LogPosition commitPosition = LogPosition.ZERO;
   private long sessionCount;
+  private int confirmationCount;
   private boolean hasQuorum = true;
 
   FakeReplica(Path directory) throws IOException {
@@ -74,6 +75,10 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     hasQuorum = false;
   }
 
+  synchronized int getConfirmationCount() {
+    return confirmationCount;
+  }
+
   synchronized boolean hasUncommittedProposal() {
     return !uncommittedProposals.isEmpty();
   }
@@ -98,6 +103,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
 
   @Override
   public synchronized void confirmRead(ServingSession readSession, ReadCallback callback) {
+    confirmationCount++;
     if (readSession.equals(session)) {
       callback.onConfirmed(commitPosition.index());
     } else {

@@ -149,6 +149,18 @@ class HandshakeTest extends FrontendTestBase {
         .containsExactly("OK", "1");
   }
 
+  @Test
+  void acceptsAWatermarkFromAnEarlierSessionWithoutAConfirmation() throws IOException {
+    startLeader();
+    client.call("SET b 1");
+    server.replica.startServing();
+    String session =
+        "RJ.SESSION %s 0 %s 0 1".formatted(server.config.getClusterId(), FakeReplica.HISTORY.id());
+
+    assertThat(server.connect().callAll(session, "SET b 2")).containsExactly("OK", "OK");
+    assertThat(server.replica.getConfirmationCount()).isZero();
+  }
+
   private String getPassword(AccessRole role) {
     return server.config.getSecrets().readPassword(role);
   }
