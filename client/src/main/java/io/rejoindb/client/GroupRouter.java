@@ -1,8 +1,10 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
   private final CallQueue inBackoff;
+  private final Map<TrafficClass, LoadShedder> shedders = new EnumMap<>(TrafficClass.class);
 
   /** Least recently reported first. */
   private final Set<ServerAddress> members = new LinkedHashSet<>();
@@ -71,13 +74,20 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearch();
       return;
     }
-    Connection connection =
-        connections.getOrOpen(TrafficClass.selectTrafficClass(call.command), leader);
-    if (connection.getPendingCount() < context.settings().maxQueuedCalls()) {
+    TrafficClass trafficClass = TrafficClass.selectTrafficClass(call.command);
+    Connection connection = connections.getOrOpen(trafficClass, leader);
+    LoadShedder shedder = getShedder(trafficClass);
+    if (shedder.tryAdmit(connection.getPendingCount(), call.getFailedAttemptCount() > 0)) {
       connection.send(call);
     } else {
-      call.fail(CallQueue.FULL_REASON, null);
+      call.fail(shedder.isShedding() ? LoadShedder.REASON : CallQueue.FULL_REASON, null);
     }
+  }
+
+  private LoadShedder getShedder(TrafficClass trafficClass) {
+    return shedders.computeIfAbsent(
+        trafficClass,
+        unused -> new LoadShedder(context.settings().maxQueuedCalls(), System.nanoTime()));
   }
 
   void redirect(Call<?> call, ServerAddress source, Reply.SimpleError moved) {
@@ -176,6 +186,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     }
     leader = address;
     connections.onLeaderChanged();
+    shedders.clear();
     if (address != null) {
       awaitingLeader.drainTo(this::route);
       inBackoff.drainTo(this::route);
@@ -209,6 +220,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearchIfDue(nowNanos);
     }
     refreshWatermarkIfDue(nowNanos);
+    shedders.values().forEach(shedder -> shedder.updateLimit(nowNanos));
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (!hasCalls) {
