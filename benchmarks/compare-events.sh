@@ -10,17 +10,20 @@ bench_options=("$@")
 add_default_options --workload=key-value --keys-per-group=10000 --preload
 systems=${SYSTEMS:-rejoindb etcd}
 all_scenarios="steady rolling-restart rolling-restart-faulty rolling-restart-hot leader-kill
-  leader-pause leader-partition restart catch-up catch-up-empty cold-restart overload"
+  leader-pause leader-partition restart catch-up catch-up-empty catch-up-two-empty
+  cold-restart overload"
 
 # An etcd member on an empty volume needs an operator, and its driver cannot cut links.
 is_supported() {
-  [[ $1 == rejoindb || ! $2 =~ ^(rolling-restart-faulty|catch-up-empty|leader-partition)$ ]]
+  [[ $1 == rejoindb || ! $2 =~ ^(rolling-restart-faulty|catch-up-.*empty|leader-partition)$ ]]
 }
 
 require_programs jq
 [[ $systems != *etcd* ]] || require_programs etcd
 mkdir -p "$output_directory"
 build_drivers
+"$root/benchmarks/driver" floor | tee "$output_directory/floor.md"
+echo
 for run in $(seq "${RUN_COUNT:-3}"); do
   for scenario in ${SCENARIOS:-$all_scenarios}; do
     for system in $systems; do

@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       PeerCommand.Etcd.class,
       PeerCommand.Jraft.class,
+      FloorCommand.class,
       RollbackCommand.class,
       OperationsCommand.class,
       ExactlyOnceCommand.class

@@ -6,14 +6,14 @@ import static io.rejoindb.testbed.bench.ScenarioRun.TARGET_GROUP;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.bench.BenchCluster.Operation;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * Brings one follower back and times it from exec to voter. The run ends soon after that, so that
+ * Brings followers back and times them from exec to voter. The run ends soon after that, so that
  * undisturbed load does not dilute the percentiles.
  */
 final class RejoinScript implements Script {
-  /** What the follower's volume holds when it returns. */
+  /** What a follower's volume holds when it returns. */
   enum VolumeState {
     INTACT,
     BEHIND,
@@ -21,10 +21,12 @@ final class RejoinScript implements Script {
   }
 
   private final VolumeState volumeState;
-  private @Nullable MemberName stoppedFollower;
+  private final int followerCount;
+  private List<MemberName> followers = List.of();
 
-  RejoinScript(VolumeState volumeState) {
+  RejoinScript(VolumeState volumeState, int followerCount) {
     this.volumeState = volumeState;
+    this.followerCount = followerCount;
   }
 
   @Override
@@ -33,27 +35,28 @@ final class RejoinScript implements Script {
     if (volumeState == VolumeState.INTACT) {
       return;
     }
-    MemberName follower = selectFollower(cluster);
-    stoppedFollower = follower;
-    cluster.perform(Operation.KILL, follower);
+    followers = selectFollowers(cluster);
+    for (MemberName follower : followers) {
+      cluster.perform(Operation.KILL, follower);
+      if (volumeState == VolumeState.EMPTY) {
+        cluster.perform(Operation.WIPE_VOLUME, follower);
+      }
+    }
     if (volumeState == VolumeState.BEHIND) {
       bulkLoader.writeData("backlog", plan.backlogBytes());
-    } else {
-      cluster.perform(Operation.WIPE_VOLUME, follower);
     }
   }
 
   @Override
   public void execute(ScenarioRun run) throws IOException, InterruptedException {
     Thread.sleep(SETTLE_TIME);
-    MemberName follower = stoppedFollower;
-    if (follower == null) {
-      follower = selectFollower(run.cluster);
-      run.perform(Operation.KILL, follower);
+    if (volumeState == VolumeState.INTACT) {
+      followers = selectFollowers(run.cluster);
+      performOnFollowers(run, Operation.KILL);
     }
     run.load.startPhase("rejoin");
     long startNanos = System.nanoTime();
-    run.perform(Operation.START, follower);
+    performOnFollowers(run, Operation.START);
     run.cluster.waitUntilHealthy(TARGET_GROUP);
     run.recordElapsedMillis("exec_to_voter_ms", startNanos);
     run.load.markEvent("voter");
@@ -61,11 +64,21 @@ final class RejoinScript implements Script {
     Thread.sleep(SETTLE_TIME);
   }
 
-  private static MemberName selectFollower(BenchCluster cluster) throws InterruptedException {
+  private void performOnFollowers(ScenarioRun run, Operation operation)
+      throws IOException, InterruptedException {
+    for (MemberName follower : followers) {
+      run.perform(operation, follower);
+    }
+  }
+
+  private List<MemberName> selectFollowers(BenchCluster cluster) throws InterruptedException {
+    List<MemberName> members = cluster.getLayout().getMembers(TARGET_GROUP);
+    if (followerCount > members.size() / 2) {
+      throw new BenchException(
+          "a group of %d has no quorum without %d followers"
+              .formatted(members.size(), followerCount));
+    }
     MemberName leader = cluster.waitForLeader(TARGET_GROUP).name();
-    return cluster.getLayout().getMembers(TARGET_GROUP).stream()
-        .filter(member -> !member.equals(leader))
-        .findFirst()
-        .orElseThrow();
+    return members.stream().filter(member -> !member.equals(leader)).limit(followerCount).toList();
   }
 }

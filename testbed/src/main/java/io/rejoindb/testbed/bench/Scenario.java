@@ -25,6 +25,8 @@ public enum Scenario {
   CATCH_UP,
   /** A follower returns on an empty volume. */
   CATCH_UP_EMPTY,
+  /** Two followers return on empty volumes, so every commit waits for the source of an image. */
+  CATCH_UP_TWO_EMPTY,
   /** Every process is killed, and all are started again. */
   COLD_RESTART,
   /** One group gets 20 times its share; then the load is twice the top throughput. */
@@ -57,9 +59,10 @@ public enum Scenario {
       case LEADER_KILL -> new LeaderFailureScript(Operation.KILL, Operation.START);
       case LEADER_PAUSE -> new LeaderFailureScript(Operation.PAUSE, Operation.RESUME);
       case LEADER_PARTITION -> new LeaderFailureScript(Operation.ISOLATE, Operation.RECONNECT);
-      case RESTART -> new RejoinScript(RejoinScript.VolumeState.INTACT);
-      case CATCH_UP -> new RejoinScript(RejoinScript.VolumeState.BEHIND);
-      case CATCH_UP_EMPTY -> new RejoinScript(RejoinScript.VolumeState.EMPTY);
+      case RESTART -> new RejoinScript(RejoinScript.VolumeState.INTACT, 1);
+      case CATCH_UP -> new RejoinScript(RejoinScript.VolumeState.BEHIND, 1);
+      case CATCH_UP_EMPTY -> new RejoinScript(RejoinScript.VolumeState.EMPTY, 1);
+      case CATCH_UP_TWO_EMPTY -> new RejoinScript(RejoinScript.VolumeState.EMPTY, 2);
       case COLD_RESTART -> new ColdRestartScript();
       case OVERLOAD -> new OverloadScript();
     };
