@@ -24,6 +24,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     implements RecordPipeline.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MOVE_TIMEOUT_MILLIS = 100;
+  private static final int MAX_BATCH_COMMAND_COUNT = 64;
 
   private final FrontendContext context;
   private final Channel channel;
@@ -212,9 +213,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** Decodes requests as far as the limits allow, and returns whether there was one. */
   private boolean readRequests() {
+    boolean hasRead = false;
+    while (reader.hasInput() && !isPausedForMove() && readBatch()) {
+      hasRead = true;
+    }
+    return hasRead;
+  }
+
+  /** The batch is short, so that a backlog soon moves the connection off the core's loop. */
+  private boolean readBatch() {
+    long startNanos = System.nanoTime();
     int commandCount = 0;
-    boolean mayRead = reader.hasInput() && !isPausedForMove();
-    while (mayRead && !client.isQuitting && flowControl.hasQueueCapacity()) {
+    while (commandCount < MAX_BATCH_COMMAND_COUNT
+        && !client.isQuitting
+        && flowControl.hasQueueCapacity()) {
       Exchange exchange = reader.readExchange(lastProgressNanos, loop.getMetrics());
       if (exchange == null) {
         break;
@@ -225,7 +237,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (commandCount > 0) {
       hasReceivedCommand = true;
       loop.getMetrics().addCount(FrontendCounter.COMMANDS, commandCount);
-      context.loops().recordWork(loop, commandCount, lastProgressNanos);
+      context.loops().recordCommands(loop, commandCount, startNanos);
     }
     return commandCount > 0;
   }

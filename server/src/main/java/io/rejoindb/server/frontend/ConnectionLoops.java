@@ -22,6 +22,11 @@ final class ConnectionLoops {
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long HEAVY_WORK_PER_WINDOW = 1_000;
+
+  /** So the load is also heavy once decoding backlogs has taken 25 ms of a window. */
+  private static final long NANOS_PER_WORK_UNIT = TimeUnit.MICROSECONDS.toNanos(25);
+
+  private static final int MIN_BACKLOG_COMMAND_COUNT = 16;
   private static final long COOLING_INTERVAL_SECONDS = 10;
   private static final long LIGHT_WORK_PER_SECOND = 2_500;
 
@@ -50,6 +55,15 @@ final class ConnectionLoops {
   /** Returns the loop on which the connection with {@code connectionId} should be now. */
   ConnectionLoop chooseLoop(long connectionId) {
     return isLoadHeavy ? workerLoops.get((int) (connectionId % workerLoops.size())) : coreLoop;
+  }
+
+  /** Counts commands that {@code loop} has decoded, or for a backlog on a cold JVM, their time. */
+  void recordCommands(ConnectionLoop loop, int commandCount, long startNanos) {
+    long timeUnitCount =
+        commandCount >= MIN_BACKLOG_COMMAND_COUNT && loop.equals(coreLoop)
+            ? (System.nanoTime() - startNanos) / NANOS_PER_WORK_UNIT
+            : 0;
+    recordWork(loop, Math.max(commandCount, timeUnitCount), startNanos);
   }
 
   /** Counts work that {@code loop}, the calling thread, has done. */
