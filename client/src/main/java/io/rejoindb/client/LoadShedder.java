@@ -14,6 +14,7 @@ final class LoadShedder {
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
   private static final int MIN_OVERLOADED_WINDOW_COUNT = 4;
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_BACKLOG_COUNT = 4_096;
   private static final int MIN_GROWTH_COUNT = 256;
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -23,6 +24,7 @@ final class LoadShedder {
   private int pendingLimit;
   private int pendingCount;
   private int overloadedWindowCount;
+  private long lastOverloadNanos;
 
   private long windowStartNanos;
   private int windowStartPendingCount;
@@ -59,12 +61,15 @@ final class LoadShedder {
       return;
     }
     long answeredCount = windowStartPendingCount + admittedCount - pendingCount;
-    if (!isOverloaded(answeredCount)) {
+    if (isOverloaded(answeredCount)) {
+      lastOverloadNanos = nowNanos;
+      if (answeredCount > 0 && ++overloadedWindowCount >= MIN_OVERLOADED_WINDOW_COUNT) {
+        long limit = Math.max(MIN_PENDING_LIMIT, answeredCount * TARGET_DELAY_NANOS / elapsedNanos);
+        pendingLimit = (int) Math.min(capacity, limit);
+      }
+    } else if (!isShedding() || nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
       overloadedWindowCount = 0;
       pendingLimit = capacity;
-    } else if (answeredCount > 0 && ++overloadedWindowCount >= MIN_OVERLOADED_WINDOW_COUNT) {
-      long limit = Math.max(MIN_PENDING_LIMIT, answeredCount * TARGET_DELAY_NANOS / elapsedNanos);
-      pendingLimit = (int) Math.min(capacity, limit);
     }
     windowStartNanos = nowNanos;
     windowStartPendingCount = pendingCount;

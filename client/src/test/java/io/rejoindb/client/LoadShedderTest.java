@@ -31,7 +31,7 @@ class LoadShedderTest {
     runLoad(4_000, () -> 2 * ANSWERS_PER_MILLI, ANSWERS_PER_MILLI);
     assertThat(shedder.isShedding()).isTrue();
 
-    runLoad(500, () -> ANSWERS_PER_MILLI / 2, ANSWERS_PER_MILLI);
+    runLoad(1_500, () -> ANSWERS_PER_MILLI / 2, ANSWERS_PER_MILLI);
 
     assertThat(shedder.isShedding()).isFalse();
   }
