@@ -10,7 +10,7 @@ import java.time.Duration;
  * to the planned load. Each step is a phase of the report.
  */
 final class OverloadScript implements Script {
-  private static final int TOP_THROUGHPUT_CONCURRENCY = 1024;
+  private static final int TOP_THROUGHPUT_CONCURRENCY = 4096;
   private static final int OVERLOAD_FACTOR = 2;
   private static final int TIMED_PHASE_COUNT = 4;
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);

@@ -92,6 +92,10 @@ public final class JsonReports {
     json.put(prefix + "_p99_ms", round(latencies.p99Millis()));
     json.put(prefix + "_p999_ms", round(latencies.p999Millis()));
     json.put(prefix + "_max_ms", round(latencies.maxMillis()));
+    if (latencies.failedCount() > 0) {
+      json.put("answered_" + prefix + "_p50_ms", round(latencies.answeredP50Millis()));
+      json.put("answered_" + prefix + "_p99_ms", round(latencies.answeredP99Millis()));
+    }
   }
 
   private static Object round(double value) {

@@ -51,16 +51,18 @@ final class LatencyHistogram {
     return new LatencySummary(
         micros.getTotalCount(),
         failureCount,
-        getQuantileMillis(500),
-        getQuantileMillis(990),
-        getQuantileMillis(999),
-        getQuantileMillis(1000));
+        getQuantileMillis(500, failureCount),
+        getQuantileMillis(990, failureCount),
+        getQuantileMillis(999, failureCount),
+        getQuantileMillis(1000, failureCount),
+        getQuantileMillis(500, 0),
+        getQuantileMillis(990, 0));
   }
 
   /** Returns the nearest-rank quantile, rounded up to its bucket's limit; 0 without samples. */
-  private double getQuantileMillis(int perMille) {
+  private double getQuantileMillis(int perMille, long includedFailureCount) {
     long answeredCount = micros.getTotalCount();
-    long rank = Math.ceilDiv((answeredCount + failureCount) * perMille, 1000);
+    long rank = Math.ceilDiv((answeredCount + includedFailureCount) * perMille, 1000);
     if (rank > answeredCount) {
       return Double.POSITIVE_INFINITY;
     }
