@@ -13,6 +13,11 @@ import java.util.SequencedMap;
  * Each connection has a queue, which keeps its order. Confined to the write executor's thread.
  */
 final class DeferredWrites {
+  // journal/large-values.md has the measurements behind these.
+  static final int MIN_CHUNK_WINDOW = 4;
+  static final int MAX_CHUNK_WINDOW = 12;
+  private static final long BACKLOG_BYTES_PER_CHUNK = 1 << 20;
+
   private final SequencedMap<Object, Deque<WriteJob>> queuesByConnection = new LinkedHashMap<>();
   private final long maxQueuedBytes;
   private final long maxDelayNanos;
@@ -32,6 +37,17 @@ final class DeferredWrites {
 
   boolean isStaging() {
     return isStaging;
+  }
+
+  /**
+   * Returns how many chunks may be unapplied, which is the most that a small request finds ahead of
+   * it. A backlog behind the current request raises that, or it would grow until writes are
+   * refused. Some job must be waiting.
+   */
+  int getChunkWindow() {
+    long backlogBytes = queuedBytes - getFirstRequest().getSizeBytes();
+    return (int)
+        Math.min(MAX_CHUNK_WINDOW, MIN_CHUNK_WINDOW + backlogBytes / BACKLOG_BYTES_PER_CHUNK);
   }
 
   /** Returns whether {@code job} has to wait for an earlier one of its connection. */
@@ -54,11 +70,7 @@ final class DeferredWrites {
   /** Returns the request whose turn it is to be staged. */
   Request beginStaging() {
     isStaging = true;
-    return requireNonNull(queuesByConnection.firstEntry())
-        .getValue()
-        .element()
-        .requests()
-        .getFirst();
+    return getFirstRequest();
   }
 
   /** Removes and returns the jobs of the staged request's connection. That request is the first. */
@@ -97,5 +109,13 @@ final class DeferredWrites {
     for (Deque<WriteJob> jobs : queuesByConnection.values()) {
       jobs.forEach(job -> job.refuse(WriteResult.NOT_LEADER));
     }
+  }
+
+  private Request getFirstRequest() {
+    return requireNonNull(queuesByConnection.firstEntry())
+        .getValue()
+        .element()
+        .requests()
+        .getFirst();
   }
 }

@@ -35,9 +35,6 @@ final class WriteExecutor {
 
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
-  /** The most chunks that a small request finds ahead of it in the log and at the store. */
-  static final int MAX_UNAPPLIED_CHUNK_COUNT = 2;
-
   /** With less than this queued, the executor would get to a request before a worker does. */
   private static final long PREFETCH_BACKLOG_BYTES = 16 << 10;
 
@@ -240,7 +237,7 @@ final class WriteExecutor {
   }
 
   private boolean canStageChunk() {
-    return !deferredWrites.isEmpty() && unappliedChunkCount < MAX_UNAPPLIED_CHUNK_COUNT;
+    return !deferredWrites.isEmpty() && unappliedChunkCount < deferredWrites.getChunkWindow();
   }
 
   /** Stages one chunk. After the last one of a request, executes it and resumes its connection. */

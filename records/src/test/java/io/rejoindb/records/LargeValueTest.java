@@ -78,6 +78,19 @@ class LargeValueTest extends ServingFixture {
   }
 
   @Test
+  void backlogWidensTheWindowButLeavesEntriesForSmallWrites() {
+    var replies = new ArrayList<>(startStaging("SET a $"));
+    for (int index = 0; index < 16; index++) {
+      replies.addAll(leader.connect().send(expand("SET key" + index + " $")));
+    }
+    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MAX_CHUNK_WINDOW);
+    replies.addAll(leader.connect().send("SET small 1"));
+    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MAX_CHUNK_WINDOW + 1);
+    leader.setCommitHeld(false);
+    assertThat(formatAll(replies)).containsOnly("OK");
+  }
+
+  @Test
   void conditionsSeeTheWritesThatPassed() {
     var replies = startStaging("SET a $ NX");
     int uncommittedCount = leader.getUncommittedCount();
@@ -255,7 +268,7 @@ class LargeValueTest extends ServingFixture {
     leader.setCommitHeld(true);
     var replies =
         client.send(Stream.of(commands).map(LargeValueTest::expand).toArray(String[]::new));
-    waitUntil(() -> leader.getUncommittedCount() == WriteExecutor.MAX_UNAPPLIED_CHUNK_COUNT);
+    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MIN_CHUNK_WINDOW);
     return replies;
   }
 
