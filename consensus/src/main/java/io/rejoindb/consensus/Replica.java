@@ -189,6 +189,11 @@ public final class Replica {
         data.coordinator.getObstacle());
   }
 
+  /** Returns whether stalls, a slow leader or a recent recovery suggest that CPU time is scarce. */
+  public boolean isShortOfCpu() {
+    return context.timers.isStarved() || context.silenceTimeout.isExtended();
+  }
+
   private DataMember getDataMember() {
     return requireNonNull(member.data, "the replica is a witness, or may not use its volume");
   }

@@ -23,7 +23,11 @@ public final class SilenceTimeout {
   }
 
   public long getNanos() {
-    return timers.now() < extensionEndTime ? extendedTimeout : timing.electionTimeout();
+    return isExtended() ? extendedTimeout : timing.electionTimeout();
+  }
+
+  public boolean isExtended() {
+    return timers.now() < extensionEndTime;
   }
 
   /** After a recovery, every JVM is usually cold and every client has a backlog. */

@@ -8,6 +8,9 @@ import io.rejoindb.consensus.model.Timing;
  * <p>Every pass moves data. Decisions that are not on the request path (elections, membership,
  * recovery) are made in a <em>review</em>, which runs when an event requests it or a deadline
  * passes.
+ *
+ * <p>While the process keeps stalling, it is <em>starved</em>, and the core's time runs slower.
+ * Otherwise its attempts would time out and be repeated, which takes the CPU that they lack.
  */
 public final class Timers {
   /** A time from which every timeout has expired. */
@@ -15,10 +18,18 @@ public final class Timers {
 
   public static final long NEVER = Long.MAX_VALUE / 4;
 
+  private static final int STARVED_STALL_COUNT = 3;
+  private static final int STARVED_SLOWDOWN = 4;
+
+  /** The stalls of a series are at most this many election timeouts apart. */
+  private static final int STALL_SERIES_GAP = 30;
+
   private final long stallThreshold;
   private final long maxReviewInterval;
   private long hostTime;
   private long now;
+  private long lastStallHostTime;
+  private int stallCount;
   private long reviewDeadline;
   private long passDeadline = NEVER;
 
@@ -36,8 +47,22 @@ public final class Timers {
     long elapsed = Math.max(0, newHostTime - hostTime);
     hostTime = newHostTime;
     boolean stalled = elapsed > stallThreshold;
-    now += stalled ? 0 : elapsed;
+    now += stalled ? 0 : Math.ceilDiv(elapsed, getSlowdown());
+    if (stalled) {
+      stallCount = Math.min(stallCount + 1, STARVED_STALL_COUNT);
+      lastStallHostTime = hostTime;
+    } else if (hostTime - lastStallHostTime > STALL_SERIES_GAP * stallThreshold) {
+      stallCount = 0;
+    }
     return stalled;
+  }
+
+  public boolean isStarved() {
+    return stallCount == STARVED_STALL_COUNT;
+  }
+
+  private int getSlowdown() {
+    return isStarved() ? STARVED_SLOWDOWN : 1;
   }
 
   /** Returns the nanoseconds for which the core has run. */
@@ -89,6 +114,8 @@ public final class Timers {
   public long takeHostDeadline() {
     long deadline = Math.min(reviewDeadline, passDeadline);
     passDeadline = NEVER;
-    return hostTime + Math.max(0, deadline - now);
+    // A longer sleep would look like a stall.
+    return hostTime
+        + Math.clamp(deadline - now, 0, maxReviewInterval / getSlowdown()) * getSlowdown();
   }
 }

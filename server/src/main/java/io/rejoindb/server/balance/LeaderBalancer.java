@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Checks come at random intervals, so that two leaders rarely act on the same counts. A group
  * moves only if its term and membership were the same at the previous check, at least {@code
  * timing.warm_up_time} earlier. Every voter has then run for that long, and a group that is being
- * restarted is left alone.
+ * restarted is left alone. So is one that is short of CPU, where a handover tends to time out.
  */
 public final class LeaderBalancer {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -60,7 +60,7 @@ public final class LeaderBalancer {
             : null;
     boolean stable = tenure != null && tenure.equals(previousTenure);
     previousTenure = tenure;
-    if (!stable || membership == null) {
+    if (!stable || membership == null || replica.isShortOfCpu()) {
       return false;
     }
     Optional<MemberName> target =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
@@ -254,7 +255,9 @@ final class DataMember implements Member {
         gossip.onLeaderChanged(current.leader());
         // Not before the group has a leader, so that it takes no CPU time from a recovery.
         if (current.leader() != null && node.getConfig().get(Settings.WARM_UP_LEADERS)) {
-          LeaderWarmUp.startOnce(() -> node.getView(group).session() == null);
+          LeaderWarmUp.startOnce(
+              () -> node.getView(group).session() == null,
+              () -> node.callCore(group, Replica::isShortOfCpu).exceptionally(_ -> true).join());
         }
       }
     }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,9 @@ public final class LeaderWarmUp {
   /** Leaves the compiler to the rejoin of the real replica first. */
   private static final Duration START_DELAY = Duration.ofMillis(300);
 
+  /** Long, so that the replicas of a machine do not all warm up when the shortage ends. */
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(2);
+
   /** The interpreter reports every 128th invocation, and C1 compiles a method after 200. */
   private static final int ROUND_COUNT = 280;
 
@@ -43,16 +47,22 @@ public final class LeaderWarmUp {
 
   private LeaderWarmUp() {}
 
-  /** Runs the warm-up on a new thread, once per JVM, unless {@code isNeeded} is false by then. */
-  public static void startOnce(BooleanSupplier isNeeded) {
+  /**
+   * Runs the warm-up on a new thread, once per JVM, unless {@code isNeeded} is false by then. It
+   * waits while {@code isShortOfCpu}: with its compilations, it is half the cost of a start.
+   */
+  public static void startOnce(BooleanSupplier isNeeded, BooleanSupplier isShortOfCpu) {
     if (HAS_STARTED.compareAndSet(false, true)) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> runIfNeeded(isNeeded));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> runIfNeeded(isNeeded, isShortOfCpu));
     }
   }
 
-  private static void runIfNeeded(BooleanSupplier isNeeded) {
+  private static void runIfNeeded(BooleanSupplier isNeeded, BooleanSupplier isShortOfCpu) {
     try {
       Thread.sleep(START_DELAY);
+      while (isShortOfCpu.getAsBoolean()) {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY.toMillis()));
+      }
       if (isNeeded.getAsBoolean()) {
         run();
       }

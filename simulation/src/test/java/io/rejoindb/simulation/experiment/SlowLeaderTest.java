@@ -41,6 +41,21 @@ class SlowLeaderTest {
   }
 
   @Test
+  void toleratesStallsOnlyWhileEveryProcessIsStarved() {
+    for (int stall = 0; stall < 3; stall++) {
+      healthy.script().listProcesses("ABCDEW").forEach(ReplicaProcess::pause);
+      loop.runFor(500 * MILLISECOND);
+      healthy.script().listProcesses("ABCDEW").forEach(ReplicaProcess::resume);
+      loop.runFor(SECOND);
+    }
+
+    assertThat(stallLeader(600 * MILLISECOND)).isZero();
+
+    loop.runFor(50 * SECOND);
+    assertThat(stallLeader(600 * MILLISECOND)).isOne();
+  }
+
+  @Test
   void staysQuickAfterOutage() {
     assertThat(stallLeader(3 * SECOND)).isOne();
     assertThat(stallLeader(450 * MILLISECOND)).isOne();
