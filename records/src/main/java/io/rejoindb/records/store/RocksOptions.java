@@ -1,5 +1,8 @@
 package io.rejoindb.records.store;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -11,6 +14,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksMemEnv;
 
 /** RocksDB's settings, and the native objects behind them. */
@@ -22,6 +26,7 @@ final class RocksOptions implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options;
   private @Nullable Env memoryEnv;
+  private @Nullable BackgroundIoPacer pacer;
 
   RocksOptions(long blockCacheBytes) {
     blockCache = new LRUCache(blockCacheBytes, 4, false, 0.5);
@@ -54,6 +59,23 @@ final class RocksOptions implements AutoCloseable {
     return options;
   }
 
+  /** Paces the background I/O of the database that is opened next. */
+  void addPacer() throws RocksDBException {
+    pacer = new BackgroundIoPacer(options);
+  }
+
+  BackgroundIoPacer getPacer() {
+    return requireNonNull(pacer);
+  }
+
+  /**
+   * Returns a size up to a quarter below {@code maxBytes}. With equal sizes the replicas of a group
+   * would flush and compact at the same entry, and no quorum could avoid the slow ones.
+   */
+  static long drawMemtableBytes(long maxBytes) {
+    return maxBytes - ThreadLocalRandom.current().nextLong(maxBytes / 4);
+  }
+
   private static DBOptions createDatabaseOptions() {
     return new DBOptions()
         .setCreateIfMissing(true)
@@ -75,7 +97,7 @@ final class RocksOptions implements AutoCloseable {
   private static ColumnFamilyOptions createFamilyOptions() {
     return new ColumnFamilyOptions()
         .setMemtableMaxRangeDeletions(256)
-        .setWriteBufferSize(MIN_MEMTABLE_BYTES)
+        .setWriteBufferSize(drawMemtableBytes(MIN_MEMTABLE_BYTES))
         .setMaxWriteBufferNumber(4)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
@@ -96,6 +118,9 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     options.close();
+    if (pacer != null) {
+      pacer.close();
+    }
     filter.close();
     blockCache.close();
     if (memoryEnv != null) {

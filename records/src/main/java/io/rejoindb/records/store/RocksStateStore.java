@@ -63,7 +63,7 @@ public final class RocksStateStore implements StateStore {
     source = new RowSource(database, cache, new GapIndex(database));
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
-    tuner = new WriteRateTuner(database);
+    tuner = new WriteRateTuner(database, options.getPacer());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
   }
 
@@ -263,6 +263,7 @@ public final class RocksStateStore implements StateStore {
     // Never unlocked, so that no further lease is granted.
     var _ = leases.writeLock();
     digests.releaseUnusedSnapshots(true);
+    options.getPacer().suspendPacing();
     database.close();
     writeOptions.close();
     latestOptions.close();

@@ -75,6 +75,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
     RocksDB database = null;
     RocksStateStore store = null;
     try (ReadOptions readOptions = new ReadOptions()) {
+      options.addPacer();
       database = RocksDB.open(options.getOptions(), pathResolver.apply(directory).toString());
       AppliedStateRow state = AppliedStateRow.read(database, readOptions);
       store =

@@ -21,12 +21,14 @@ final class WriteRateTuner {
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final RocksDB database;
+  private final BackgroundIoPacer pacer;
   private final BlobCollectionTuner blobCollection;
   private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
   private long windowStartNanos = System.nanoTime();
   private long windowBytes;
 
-  WriteRateTuner(RocksDB database) {
+  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer) {
+    this.pacer = pacer;
     this.database = database;
     blobCollection = new BlobCollectionTuner(database);
   }
@@ -48,6 +50,7 @@ final class WriteRateTuner {
         || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
       resizeMemtable(targetBytes);
     }
+    pacer.setWriteRate(bytesPerSecond);
     blobCollection.updateAgeCutoff();
     windowStartNanos = nowNanos;
     windowBytes = 0;
@@ -59,7 +62,7 @@ final class WriteRateTuner {
     try {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
-              .setWriteBufferSize(targetBytes)
+              .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
               .setLevel0FileNumCompactionTrigger(
                   isHot ? HOT_LEVEL0_FILE_COUNT : DEFAULT_LEVEL0_FILE_COUNT)
               .build());
