@@ -1,5 +1,6 @@
 package io.rejoindb.server.core;
 
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
@@ -17,9 +18,9 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.CoreEndpoint;
 import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.volume.CoreExecutor;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One run of a consensus core, connected to the network and the event log. Its public methods may
  * be called on any thread, and take effect on the event loop in call order.
  */
-public final class Core implements Executor {
+public final class Core implements CoreExecutor {
   private final CoreHost host;
   private final ReplicaIdentity identity;
   private final CoreObserver observer;
@@ -80,6 +81,12 @@ public final class Core implements Executor {
   @Override
   public void execute(Runnable callback) {
     submitEvent(_ -> callback.run());
+  }
+
+  @Override
+  public void executeLazily(Runnable callback) {
+    ((AbstractEventExecutor) host.getEventLoop())
+        .lazyExecute(() -> driver.runEvent(_ -> callback.run()));
   }
 
   /** Runs {@code event} on the core, or never if the core has stopped. */

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Runs tasks in order on one thread. Queued tasks with consecutive entries become one operation and
@@ -19,12 +20,18 @@ final class MergingWorker implements AutoCloseable {
   }
 
   private final StorageSupervisor supervisor;
+  private final Executor callbackExecutor;
   private final EntrySink sink;
   private final Runnable reclaimSpace;
   private final BatchWorker<Task> worker;
 
   MergingWorker(
-      String threadName, StorageSupervisor supervisor, EntrySink sink, Runnable reclaimSpace) {
+      String threadName,
+      StorageSupervisor supervisor,
+      Executor callbackExecutor,
+      EntrySink sink,
+      Runnable reclaimSpace) {
+    this.callbackExecutor = callbackExecutor;
     this.supervisor = supervisor;
     this.sink = sink;
     this.reclaimSpace = reclaimSpace;
@@ -54,7 +61,7 @@ final class MergingWorker implements AutoCloseable {
       }
       List<Task> completed = List.copyOf(tasks.subList(start, end));
       supervisor.run(() -> supervisor.retryWhileDiskFull(operation, reclaimSpace));
-      supervisor.deliver(() -> runCallbacks(completed));
+      supervisor.deliver(callbackExecutor, () -> runCallbacks(completed));
       start = end;
     }
   }

@@ -13,9 +13,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -34,6 +34,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final ExecutorService reader = BackgroundThreads.createExecutor("log-reader", 1);
   private final ExecutorService maintainer = BackgroundThreads.createExecutor("log-maintenance", 1);
   private final AtomicBoolean maintenancePending = new AtomicBoolean();
+  private final AtomicInteger pendingApplyCount = new AtomicInteger();
   private final MergingWorker writer;
   private final MergingWorker applier;
   private final ImageFetcher fetcher;
@@ -48,13 +49,12 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   /**
    * Starts the threads, and takes over {@code volume}.
    *
-   * @param coreExecutor runs each callback as an event of the core, in submission order
    * @param imageConnector opens an authenticated, framed image connection to a peer, from any
    *     thread
    */
   public ThreadedReplicaStorage(
       Volume volume,
-      Executor coreExecutor,
+      CoreExecutor coreExecutor,
       ImageConnector imageConnector,
       StorageListener listener) {
     this.volume = volume;
@@ -64,9 +64,15 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.fetcher = new ImageFetcher(volume, supervisor, imageConnector);
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
     this.writer =
-        new MergingWorker("log-writer", supervisor, this::writeEntries, this::scheduleMaintenance);
+        new MergingWorker(
+            "log-writer", supervisor, coreExecutor, this::writeEntries, this::scheduleMaintenance);
     this.applier =
-        new MergingWorker("applier", supervisor, volume::applyEntries, this::scheduleMaintenance);
+        new MergingWorker(
+            "applier",
+            supervisor,
+            callback -> reportApplied(coreExecutor, callback),
+            volume::applyEntries,
+            this::scheduleMaintenance);
     scheduleMaintenance();
   }
 
@@ -106,7 +112,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   @Override
   public void applyEntries(List<LogEntry> entries, Runnable onApplied) {
-    applier.submit(new Task.Entries(List.copyOf(entries), onApplied));
+    pendingApplyCount.incrementAndGet();
+    applier.submit(
+        new Task.Entries(
+            List.copyOf(entries),
+            () -> {
+              pendingApplyCount.decrementAndGet();
+              onApplied.run();
+            }));
   }
 
   @Override
@@ -187,6 +200,15 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     metrics.measureSync(() -> volume.appendEntries(entries));
     if (volume.isMaintenanceDue()) {
       scheduleMaintenance();
+    }
+  }
+
+  /** The core waits for the applier only when several batches are pending; else it sleeps on. */
+  private void reportApplied(CoreExecutor coreExecutor, Runnable callback) {
+    if (pendingApplyCount.get() > 1) {
+      coreExecutor.execute(callback);
+    } else {
+      coreExecutor.executeLazily(callback);
     }
   }
 
