@@ -36,9 +36,10 @@ class SampleVolumesTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
   @ParameterizedTest
-  @ValueSource(strings = "cluster-format-1.zip")
-  void checkedInVolumesOpenWhole(String fileName) throws Exception {
-    assertOpensWhole(Cli.ROOT.resolve("acceptance/src/test/volumes").resolve(fileName));
+  @ValueSource(ints = {1, 2})
+  void checkedInVolumesOpenWhole(int formatVersion) throws Exception {
+    String path = "acceptance/src/test/volumes/cluster-format-" + formatVersion + ".zip";
+    assertOpensWhole(Cli.ROOT.resolve(path), formatVersion >= 2);
   }
 
   /** The archive that this leaves in {@code target} is the one to check in for a new format. */
@@ -51,6 +52,7 @@ class SampleVolumesTest {
       cluster.startAll();
       cluster.waitUntilHealthy();
       new SampleRecords(client, tag).writeAll();
+      new ChunkedSampleRecords(client, tag).writeAll();
       assertReplicasAgree(cluster); // Logs a digest marker.
     }
     cluster.killAll();
@@ -63,10 +65,10 @@ class SampleVolumesTest {
         Directories.copyTree(cluster.getVolumes().getVolume(name), archive.getPath(name.value()));
       }
     }
-    assertOpensWhole(archiveFile);
+    assertOpensWhole(archiveFile, true);
   }
 
-  private void assertOpensWhole(Path archiveFile) throws Exception {
+  private void assertOpensWhole(Path archiveFile, boolean hasChunkedRecords) throws Exception {
     // The new cluster supplies free ports and secrets, and the archive everything else.
     LocalCluster template = clusters.create(LAYOUT, 0, Map.of());
     Path configFile = template.getConfig().getFile();
@@ -87,6 +89,9 @@ class SampleVolumesTest {
         .allSatisfy(process -> assertThat(process.findTreatment()).contains(Treatment.ADMITTED));
     RejoinClient client = clusters.connect(cluster);
     TAGS.forEach(tag -> new SampleRecords(client, tag).assertIntact());
+    if (hasChunkedRecords) {
+      TAGS.forEach(tag -> new ChunkedSampleRecords(client, tag).assertIntact());
+    }
     assertReplicasAgree(cluster);
   }
 
