@@ -29,12 +29,21 @@ public final class RespEncoder {
     writeBulk(out, '$', bytes, 0, bytes.length);
   }
 
+  /** Starts a bulk string. The caller appends {@code length} bytes and the terminator next. */
+  public static void writeBulkHeader(ByteBuf out, int length) {
+    writeHeader(out, '$', length);
+  }
+
+  public static void writeBulkTerminator(ByteBuf out) {
+    out.writeShort(CRLF);
+  }
+
   static void writeBulk(ByteBuf out, char type, byte[] bytes, int offset, int length) {
     writeHeader(out, type, length);
     // Growing again for the terminator would copy a large value a second time.
     out.ensureWritable(length + 2);
     out.writeBytes(bytes, offset, length);
-    out.writeShort(CRLF);
+    writeBulkTerminator(out);
   }
 
   static void writeLine(ByteBuf out, char type, String text) {

@@ -3,6 +3,8 @@ package io.rejoindb.server.frontend;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +92,7 @@ final class ReplyWriter {
       }
       exchanges.remove();
       queuedRequestBytes -= head.getSizeBytes();
-      encodeReply(reply, head);
+      encodeReply(reply, head.getVersion());
       if (reply instanceof Reply.SimpleError error) {
         countError(error, metrics);
       } else if (head.hasRequest()) {
@@ -116,14 +118,37 @@ final class ReplyWriter {
     writeOpenChunk();
   }
 
-  private void encodeReply(Reply reply, Exchange exchange) {
+  /** Splits arrays and large values: a buffer that grew to hold them would not be pooled. */
+  private void encodeReply(Reply reply, RespVersion version) {
+    if (reply instanceof Reply.Array array) {
+      RespEncoder.writeArrayHeader(getOpenChunk(), array.elements().size());
+      array.elements().forEach(element -> encodeReply(element, version));
+    } else if (reply instanceof Reply.Bulk bulk && bulk.length() > MAX_CHUNK_CAPACITY) {
+      encodeLargeBulk(bulk);
+    } else {
+      reply.encode(getOpenChunk(), version);
+    }
+    if (openChunk != null && openChunk.readableBytes() >= FULL_CHUNK_BYTES) {
+      writeOpenChunk();
+    }
+  }
+
+  private void encodeLargeBulk(Reply.Bulk bulk) {
+    RespEncoder.writeBulkHeader(getOpenChunk(), bulk.length());
+    for (int start = 0; start < bulk.length(); start += MAX_CHUNK_CAPACITY) {
+      writeOpenChunk();
+      int length = Math.min(MAX_CHUNK_CAPACITY, bulk.length() - start);
+      openChunk = channel.alloc().ioBuffer(MAX_CHUNK_CAPACITY);
+      openChunk.writeBytes(bulk.array(), bulk.offset() + start, length);
+    }
+    RespEncoder.writeBulkTerminator(getOpenChunk());
+  }
+
+  private ByteBuf getOpenChunk() {
     if (openChunk == null) {
       openChunk = channel.alloc().ioBuffer(nextChunkCapacity);
     }
-    reply.encode(openChunk, exchange.getVersion());
-    if (openChunk.readableBytes() >= FULL_CHUNK_BYTES) {
-      writeOpenChunk();
-    }
+    return openChunk;
   }
 
   private void writeOpenChunk() {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.resp.Reply;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,22 @@ class ResourceLimitsTest extends FrontendTestBase {
             "-ERR unknown command 'NOSUCH', with args beginning with: 'x' ",
             "-ERR Protocol error: expected '$', got '#'");
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void repliesThatSpanManyBuffersArriveIntact() throws IOException {
+    startLeader();
+    String digits =
+        IntStream.range(0, 60_000).mapToObj(Integer::toString).collect(Collectors.joining());
+
+    for (int length : new int[] {64 << 10, (64 << 10) + 1, 128 << 10, digits.length()}) {
+      Reply value = Reply.bulk(digits.substring(0, length));
+      client.call("SET b " + digits.substring(0, length));
+      client.send("MGET b {b}missing b", "GET b");
+
+      assertThat(client.receiveReply()).isEqualTo(Reply.array(value, Reply.NULL, value));
+      assertThat(client.receiveReply()).isEqualTo(value);
+    }
   }
 
   @Test
