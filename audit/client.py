@@ -4,6 +4,7 @@ import itertools
 import random
 import time
 
+from . import large_values
 from .history import Request
 from .resp import Connection
 
@@ -65,10 +66,13 @@ class Client:
 
     def _exchange_requests(self, requests):
         try:
-            self._connection.send_commands(request.command for request in requests)
+            self._connection.send_commands(
+                list(map(large_values.expand_word, request.command)) for request in requests
+            )
             for request in requests:
-                request.reply = self._connection.read_reply()
+                reply = self._connection.read_reply()
                 request.end = time.monotonic()
+                request.reply = large_values.abbreviate_reply(reply)
         except OSError:
             self.close()
 

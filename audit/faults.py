@@ -2,8 +2,10 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from . import volumes
+from . import keys, large_values, volumes
+from .client import Client
 from .cluster import WITNESS_NAME
 
 SUPERSEDED_EXIT_CODE = 5
@@ -20,6 +22,44 @@ def terminate_leader(injector):
     names = injector.list_leader_first()[:1]
     injector.cluster.stop_members(names, signal.SIGTERM)
     injector.cluster.start_members(names)
+
+
+def restart_in_turn(injector):
+    """A rolling restart, in which every leader hands over."""
+    for name in injector.list_leader_first() + injector.list_witnesses():
+        injector.cluster.stop_members([name], signal.SIGTERM)
+        injector.cluster.start_members([name])
+        injector.cluster.wait_until_ready([name])
+
+
+def move_leader(injector):
+    for _ in range(4):
+        injector.cluster.run_tool("move-leader", injector.list_leader_first()[1])
+
+
+def interrupt_largest_writes(injector):
+    """Stops the leader at a random point of a write of the largest size, which is then retried."""
+    cluster = injector.cluster
+    client = Client(cluster, injector.history, timeout_seconds=20)
+
+    def write_and_read():
+        key = injector.random.choice(keys.STRING_REGISTER_KEYS)
+        label = large_values.create_label(large_values.MAXIMUM_BYTE_COUNT)
+        write = client.retry_command("RJ.ONCE", key, f"token-{label}", "SET", key, label)
+        client.retry_command("GET", key)
+        return write.end - write.start
+
+    for signal_number in [signal.SIGKILL, signal.SIGTERM] * 2:
+        write_seconds = write_and_read()
+        names = injector.list_leader_first()[:1]
+        with ThreadPoolExecutor(1) as executor:
+            write = executor.submit(write_and_read)
+            time.sleep(injector.random.uniform(0.2, 1) * write_seconds)
+            cluster.stop_members(names, signal_number)
+            cluster.start_members(names)
+            write.result()
+        cluster.wait_until_ready(names)
+    client.close()
 
 
 def pause_leader(injector):
@@ -185,6 +225,9 @@ def wipe_two_in_cold_restart(injector):
 FAULTS = [
     kill_two,
     terminate_leader,
+    restart_in_turn,
+    move_leader,
+    interrupt_largest_writes,
     pause_leader,
     pause_majority,
     wipe_and_corrupt,

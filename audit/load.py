@@ -12,8 +12,9 @@ ROUTED_WORKLOADS = [
     *[workloads.run_conditions, workloads.run_expiry] * 2,
     workloads.run_pipelines,
     workloads.run_window_writes,
-    workloads.run_window_reads,
-    workloads.run_large_writes,
+    *[workloads.run_window_reads] * 2,
+    *[workloads.run_register_writes] * 2,
+    workloads.run_register_reads,
 ]
 PINNED_WORKLOADS = [workloads.run_pipelines, workloads.run_reads]
 STEP_INTERVAL_SECONDS = 0.004
@@ -51,7 +52,7 @@ class Load:
 
 
 def read_back(cluster, history, phase):
-    """Reads every list key that any request has named, and the window."""
+    """Reads every list key that any request has named, the registers and the windows."""
     words = {word for request in history.requests for word in request.command}
     client = Client(cluster, history, phase)
     for word in words:
@@ -59,6 +60,9 @@ def read_back(cluster, history, phase):
             client.retry_command("GET", word)
         elif ":copy:" in word and word.count(":") == 3 and word.endswith(":0"):
             client.retry_command("MGET", *keys.list_copy_keys(word[:-2]))
+    for key in keys.REGISTER_KEYS:
+        client.retry_command(*workloads.create_register_read(key))
     if phase == "final":
-        client.retry_command("RJ.RANGE", keys.WINDOW_PREFIX, "LIMIT", 100)
+        for prefix in keys.WINDOW_PREFIXES:
+            client.retry_command("RJ.RANGE", prefix, "LIMIT", 100)
     client.close()

@@ -2,6 +2,7 @@
 
 import copy
 
+from . import keys
 from .checks import CHECKS, expiry, service, transactions
 from .checks.model import Model
 
@@ -104,6 +105,26 @@ def drop_page_row(model):
     request.reply = [request.reply[0], request.reply[1][1:]]
 
 
+def drop_hash_field(model):
+    request = find_request(model, "HGETALL", lambda request: len(request.reply) == 40)
+    request.reply = request.reply[2:]
+
+
+def find_register_read(model, phase):
+    def has_value(request):
+        return request.command[1] == keys.STRING_REGISTER_KEYS[0] and request.reply is not None
+
+    return find_request(model, "GET", has_value, phase)
+
+
+def damage_large_value(model):
+    find_register_read(model, "load").reply = "damaged bytes"
+
+
+def restore_large_value(model):
+    find_register_read(model, "final").reply = find_register_read(model, "load").reply
+
+
 def truncate_backup(model):
     first_key = find_list_read(model).command[1]
     find_request(model, "GET", lambda r: r.command[1] == first_key, "restored").reply = None
@@ -137,6 +158,9 @@ MUTATIONS = {
     "expired_keys_stay_expired": resurrect_key,
     "keys_expire_on_time": expire_early,
     "range_pages": drop_page_row,
+    "whole_hashes": drop_hash_field,
+    "large_values_are_intact": damage_large_value,
+    "large_value_order": restore_large_value,
     "backup_is_committed_prefix": truncate_backup,
     "documented_errors": return_undocumented_error,
     "no_service_without_proof": answer_without_proof,

@@ -4,6 +4,7 @@ import collections
 
 from .checks import CHECKS
 from .checks.model import Model
+from .checks.registers import find_written_value
 from .checks.service import list_refused_requests
 from .mutations import is_mutation_detected
 
@@ -18,11 +19,14 @@ def check_history(history):
     refused_count = sum(
         len(list_refused_requests(model, event)) for event in history.list_events("no_service")
     )
+    register_writes = list(filter(find_written_value, history.requests))
     lines = [
         f"{len(history.list_events('fault'))} faults, {len(history.requests)} requests: "
         + ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()),
         f"{len(unknown_appends)} appends had an unknown outcome, of which "
         f"{len(unknown_appends & model.final_lengths.keys())} were applied",
+        f"{sum(write.is_successful for write in register_writes)} writes of registers succeeded, "
+        f"and {sum(write.is_unknown for write in register_writes)} had an unknown outcome",
         f"{refused_count} requests were answered while no service was allowed; "
         f"{len(history.list_events('observation'))} direct observations",
     ]

@@ -9,7 +9,9 @@ import os
 import random
 import time
 
-from . import keys
+from . import keys, large_values
+
+REGISTER_BYTE_COUNTS = [20_000, 70_000, 300_000, 600_000, 1_100_000, 2_500_000]
 
 _serial_numbers = itertools.count()
 _expiring_keys = []
@@ -104,28 +106,68 @@ def run_expiry(client):
             yield client.run_command(name, _expiring_keys[-1 - age])
 
 
+def create_window_step(prefix, step):
+    """Step n adds row n and deletes the oldest, and does the same with the fields of a hash."""
+    key = keys.format_window_key(prefix, step)
+    oldest_key = keys.format_window_key(prefix, step - keys.WINDOW_ROW_COUNT)
+    hash_key = keys.format_window_hash_key(prefix)
+    transaction = ["RJ.TXN", key, "DO", 2, "DEL", oldest_key, "DO", 3, "SET", key, step]
+    if step == 0:
+        # A hash that has once exceeded 2 KiB is stored with a row for each field.
+        transaction += ["DO", 4, "HSET", hash_key, oldest_key, "x" * 3000]
+    transaction += ["DO", 4, "HSET", hash_key, key, step, "DO", 3, "HDEL", hash_key, oldest_key]
+    return ["RJ.ONCE", key, f"{prefix}{step}", *transaction]
+
+
 def run_window_writes(client):
-    """Step n atomically adds row n and deletes the oldest. Only one client may run this."""
-    for step in itertools.count():
-        key = keys.format_window_key(step)
-        oldest_key = keys.format_window_key(step - keys.WINDOW_ROW_COUNT)
-        transaction = ["RJ.TXN", key, "DO", 2, "DEL", oldest_key, "DO", 3, "SET", key, step]
-        while not client.run_command("RJ.ONCE", key, f"window-{step}", *transaction).is_successful:
+    """Only one client may run this."""
+    for step, prefix in ((n, p) for n in itertools.count() for p in keys.WINDOW_PREFIXES):
+        while not client.run_command(*create_window_step(prefix, step)).is_successful:
             yield
         yield
 
 
 def run_window_reads(client):
-    while True:
-        command = ["RJ.RANGE", keys.WINDOW_PREFIX, "LIMIT", random.choice([1, 7, 100])]
+    for prefix in itertools.cycle(keys.WINDOW_PREFIXES):
+        command = ["RJ.RANGE", prefix, "LIMIT", random.choice([1, 7, 100])]
         if random.random() < 0.5:
-            command += ["AFTER", keys.format_window_key(random.randrange(keys.WINDOW_KEY_COUNT))]
+            bound = keys.format_window_key(prefix, random.randrange(keys.WINDOW_KEY_COUNT))
+            command += ["AFTER", bound]
         yield client.run_command(*command, *random.choice([[], ["REVERSE"]]))
+        yield client.run_command("HGETALL", keys.format_window_hash_key(prefix))
 
 
-def run_large_writes(client):
-    """Writes up to 3 MiB/s, so that logs are compacted and rejoining needs snapshots."""
-    for number in itertools.count():
-        key = f"{keys.WINDOW_PREFIX[:-1]}-padding:{number % 64}"
-        yield client.run_command("SETRANGE", key, 128 * 1024, number)
-        time.sleep(0.04)
+def create_register_read(key):
+    return ["HGET", key, "field"] if key == keys.HASH_REGISTER_KEY else ["GET", key]
+
+
+def create_register_write(key, byte_count):
+    """Returns one of the commands that replace the value, or a transaction that must abort."""
+    label = large_values.create_label(byte_count)
+    is_hash = key == keys.HASH_REGISTER_KEY
+    write = ["HSET", key, "field", label] if is_hash else ["SET", key, label]
+    transaction = ["RJ.TXN", key, "DO", len(write), *write, "DO", 2]
+    return random.choice(
+        [write, write, ["RJ.ONCE", key, f"token-{label}", *write]]
+        + [[*transaction, last_name, key] for last_name in ("RJ.VERSION", "RJ.VERSION", "INCR")]
+    )
+
+
+def run_register_writes(client):
+    """Pipelines small requests around a large write, which none of them may overtake.
+
+    It writes a few MiB/s, so that logs are compacted and rejoining needs snapshots.
+    """
+    while True:
+        key = random.choice(keys.REGISTER_KEYS)
+        large_write = create_register_write(key, random.choice(REGISTER_BYTE_COUNTS))
+        commands = [large_write, create_register_write(key, 100), create_register_read(key)]
+        commands.append(create_transaction(keys.choose_key("copy")))
+        yield client.run_pipeline(random.sample(commands, len(commands)))
+        time.sleep(0.2)
+
+
+def run_register_reads(client):
+    while True:
+        yield client.run_command(*create_register_read(random.choice(keys.REGISTER_KEYS)))
+        time.sleep(0.05)

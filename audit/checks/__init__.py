@@ -1,6 +1,6 @@
 """Each check takes a Model of the history, and yields a description of every violation."""
 
-from . import backup, expiry, lists, service, tokens, transactions, window
+from . import backup, expiry, lists, registers, service, tokens, transactions, window
 
 CHECKS = {
     "acknowledged_writes_survive": lists.check_acknowledged_writes,
@@ -17,6 +17,9 @@ CHECKS = {
     "expired_keys_stay_expired": expiry.check_resurrection,
     "keys_expire_on_time": expiry.check_expiry_times,
     "range_pages": window.check_pages,
+    "whole_hashes": window.check_hashes,
+    "large_values_are_intact": registers.check_integrity,
+    "large_value_order": registers.check_order,
     "backup_is_committed_prefix": backup.check_prefix,
     "documented_errors": service.check_error_prefixes,
     "no_service_without_proof": service.check_refusals,
