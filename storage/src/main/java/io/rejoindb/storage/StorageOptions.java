@@ -23,5 +23,5 @@ public record StorageOptions(
     long maxUnflushedBytes,
     int imageChunkBytes) {
   public static final StorageOptions DEFAULT =
-      new StorageOptions(LogOptions.DEFAULT, 32L << 20, 1L << 30, 16L << 30, 128L << 20, 256 << 10);
+      new StorageOptions(LogOptions.DEFAULT, 32L << 20, 1L << 30, 16L << 30, 512L << 20, 256 << 10);
 }

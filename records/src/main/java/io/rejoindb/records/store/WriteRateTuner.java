@@ -7,16 +7,21 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Sizes the memtable to about a second of writes, so that the store is small while it is nearly
- * idle and flushes large files while it is hot. Confined to the apply thread.
+ * Sizes the memtable to about a second of writes, and more in a hot store, so that the store is
+ * small while it is nearly idle and flushes large files while it is hot. Confined to the apply
+ * thread.
  */
 final class WriteRateTuner {
-  private static final long MAX_MEMTABLE_BYTES = 64 << 20;
-  private static final int MAX_BACKGROUND_JOB_COUNT = 4;
-  private static final int DEFAULT_LEVEL0_FILE_COUNT = 4;
+  private static final long HOT_BYTES_PER_SECOND = 64 << 20;
 
-  /** Each compaction of level 0 rewrites the next level, so twice the files halve that work. */
-  private static final int HOT_LEVEL0_FILE_COUNT = 8;
+  /** The larger it is, the more updates of a key share a flush, and the more a crash replays. */
+  private static final long HOT_MEMTABLE_BYTES = 256 << 20;
+
+  private static final int MAX_BACKGROUND_JOB_COUNT = 4;
+  private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
+
+  /** RocksDB's default for the number of files at which level 0 is compacted. */
+  private static final int LEVEL0_FILE_COUNT = 4;
 
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -43,9 +48,11 @@ final class WriteRateTuner {
     long bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
     long targetBytes =
         Math.clamp(
-            Long.highestOneBit(bytesPerSecond),
+            bytesPerSecond < HOT_BYTES_PER_SECOND
+                ? Long.highestOneBit(bytesPerSecond)
+                : HOT_MEMTABLE_BYTES,
             RocksOptions.MIN_MEMTABLE_BYTES,
-            Math.min(MAX_MEMTABLE_BYTES, 4 * memtableBytes));
+            4 * memtableBytes);
     if (targetBytes > memtableBytes
         || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
       resizeMemtable(targetBytes);
@@ -57,14 +64,14 @@ final class WriteRateTuner {
   }
 
   private void resizeMemtable(long targetBytes) {
-    boolean isHot = targetBytes == MAX_MEMTABLE_BYTES;
+    boolean isHot = targetBytes >= HOT_BYTES_PER_SECOND;
     int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
     try {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
               .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
-              .setLevel0FileNumCompactionTrigger(
-                  isHot ? HOT_LEVEL0_FILE_COUNT : DEFAULT_LEVEL0_FILE_COUNT)
+              .setMaxBytesForLevelBase(
+                  Math.max(MIN_BASE_LEVEL_BYTES, LEVEL0_FILE_COUNT * targetBytes))
               .build());
       database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
       memtableBytes = targetBytes;
