@@ -54,6 +54,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Of a temporary cluster (default: 1).")
   int groupCount = 1;
 
+  @Option(
+      names = "--peer-round-trip",
+      paramLabel = "DURATION",
+      description = "Run a temporary cluster behind proxies that add this between its processes.")
+  @Nullable Duration peerRoundTrip;
+
   @Mixin LayoutOptions layoutOptions;
 
   @Mixin BenchOptions options;
@@ -89,7 +95,8 @@ final class BenchCommand implements Callable<Integer> {
       return options.execute(
           "RejoinDB", layout.groupCount(), benchmark -> runOnTemporaryCluster(benchmark, layout));
     }
-    for (String option : List.of("--groups", "--group-size", "--witnesses", "--scenario")) {
+    for (String option :
+        List.of("--groups", "--group-size", "--witnesses", "--scenario", "--peer-round-trip")) {
       if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new ConfigException(option + " needs a temporary cluster, so omit it or --config");
       }
@@ -107,11 +114,15 @@ final class BenchCommand implements Callable<Integer> {
 
   private BenchResult runOnTemporaryCluster(Benchmark benchmark, ClusterLayout layout)
       throws IOException, InterruptedException {
+    int partitionedGroupCount = options.scenario == Scenario.LEADER_PARTITION ? 1 : 0;
     LocalOptions localOptions =
         LocalOptions.create(Launcher.getCurrent(), benchmark.scratchDirectory().resolve("cluster"))
-            .withProxiedGroups(options.scenario == Scenario.LEADER_PARTITION ? 1 : 0);
+            .withProxiedGroups(peerRoundTrip == null ? partitionedGroupCount : layout.groupCount());
     benchmark.progress().accept("Starting " + layout.getAllProcesses().size() + " processes");
     try (LocalCluster cluster = LocalCluster.create(layout, localOptions, Map.of())) {
+      if (peerRoundTrip != null) {
+        cluster.getLinks().setRoundTrip(peerRoundTrip);
+      }
       cluster.startAll();
       cluster.initialize();
       try (RejoinClient client = connectClient(cluster.getConfig())) {

@@ -49,6 +49,17 @@ class BenchCommandTest {
   }
 
   @Test
+  void readsWaitForThePeerRoundTrip() throws Exception {
+    JsonObject report =
+        runBench(
+            "--peer-round-trip 40ms --group-size 3 --witnesses 0",
+            "--directory",
+            clusters.createDirectory());
+
+    assertThat(report.get("read_p50_ms").getAsDouble()).isGreaterThanOrEqualTo(40);
+  }
+
+  @Test
   void detectsKeyThatDisappearsBetweenTwoRuns() throws Exception {
     LocalCluster cluster =
         clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));

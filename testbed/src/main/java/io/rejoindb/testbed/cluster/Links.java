@@ -1,6 +1,7 @@
 package io.rejoindb.testbed.cluster;
 
 import io.rejoindb.consensus.model.Address;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -13,8 +14,18 @@ public final class Links {
 
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<Address> isolatedAddresses = ConcurrentHashMap.newKeySet();
+  private volatile Duration delay = Duration.ZERO;
 
   Links() {}
+
+  /** Delays the peer traffic of connections opened from now on, by half in each direction. */
+  public void setRoundTrip(Duration roundTrip) {
+    delay = roundTrip.dividedBy(2);
+  }
+
+  Duration getDelay() {
+    return delay;
+  }
 
   /** Cuts or restores the direction from {@code source} to {@code destination}. */
   public void setCut(Address source, Address destination, boolean isCut) {

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -14,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Forwards the three ports of one process, and holds back peer traffic on cut {@link Links}. */
+/** Forwards the three ports of one process, and applies its {@link Links} to peer traffic. */
 final class ProcessProxy implements AutoCloseable {
   private static final int BUFFER_BYTES = 32 << 10;
   private static final int BACKLOG = 1024;
@@ -78,9 +79,10 @@ final class ProcessProxy implements AutoCloseable {
       backend.setTcpNoDelay(true);
       boolean isPeer = caller.getLocalPort() == Ports.getPeerPort(address);
       Address dialer = isPeer ? forwardHello(caller, backend) : null;
-      Thread.startVirtualThread(
-          () -> copyStream(backend, caller, () -> dialer != null && links.isCut(address, dialer)));
-      copyStream(caller, backend, () -> dialer != null && links.isCut(dialer, address));
+      Duration delay = isPeer ? links.getDelay() : Duration.ZERO;
+      Thread.startVirtualThread(() ->
+          copyStream(backend, caller, delay, () -> dialer != null && links.isCut(address, dialer)));
+      copyStream(caller, backend, delay, () -> dialer != null && links.isCut(dialer, address));
     } catch (IOException | InterruptedException _) {
       // Closing the caller's socket passes the failure on.
     }
@@ -104,17 +106,22 @@ final class ProcessProxy implements AutoCloseable {
     return dialer;
   }
 
-  private void copyStream(Socket source, Socket destination, BooleanSupplier isCut) {
+  private void copyStream(
+      Socket source, Socket destination, Duration delay, BooleanSupplier isCut) {
     byte[] buffer = new byte[BUFFER_BYTES];
     try (source;
-        destination) {
+        destination;
+        OutputStream output =
+            delay.isZero()
+                ? destination.getOutputStream()
+                : new DelayedOutputStream(destination.getOutputStream(), delay)) {
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
         waitWhileCut(isCut);
         if (byteCount < 0) {
           return;
         }
-        destination.getOutputStream().write(buffer, 0, byteCount);
+        output.write(buffer, 0, byteCount);
       }
     } catch (IOException | InterruptedException _) {
       // Closing both sockets passes the failure on.
