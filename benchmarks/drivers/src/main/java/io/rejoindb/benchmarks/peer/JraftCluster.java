@@ -47,7 +47,17 @@ public final class JraftCluster extends PeerCluster {
     return List.of(
         "-Xms3g",
         "-Xmx3g",
+        "-Xmn2g",
         "-XX:+UseParallelGC",
+        "-XX:ParallelGCThreads=4",
+        "-XX:+AlwaysPreTouch",
+        "-XX:+UseTransparentHugePages",
+        // Lets its version of Netty use direct buffers.
+        "--add-opens=java.base/java.nio=ALL-UNNAMED",
+        "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+        "--add-opens=java.base/java.lang=ALL-UNNAMED",
+        "-Dio.netty.tryReflectionSetAccessible=true",
         "--enable-native-access=ALL-UNNAMED",
         "-Dlogging.path=" + volume + ".logs",
         "-cp",

@@ -14,16 +14,21 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RaftRpcServerFactory;
 import com.alipay.sofa.jraft.rpc.impl.BoltRpcServer;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.RpcFactoryHelper;
+import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.rocksdb.CompressionType;
+import org.rocksdb.RocksDB;
 
 /** One member of a SOFAJRaft group, with a synchronous log and ReadIndex reads. */
 public final class JraftServer {
   private static final byte[] NO_CONTEXT = {};
+  private static final int MAX_APPEND_BUFFER_BYTES = 4 << 20;
 
   private final MapStateMachine stateMachine = new MapStateMachine();
   private final Node node;
@@ -37,6 +42,15 @@ public final class JraftServer {
     options.getRaftOptions().setSync(true);
     options.getRaftOptions().setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
     options.getRaftOptions().setApplyBatch(applyBatch);
+    options.getRaftOptions().setOpenStatistics(false);
+    options.getRaftOptions().setMaxAppendBufferSize(MAX_APPEND_BUFFER_BYTES);
+    RocksDB.loadLibrary();
+    // The values are incompressible, and the log is never truncated.
+    StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+        RocksDBLogStorage.class,
+        StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setDisableAutoCompactions(true));
     RpcFactoryHelper.rpcFactory().ensurePipeline();
     // The library's own factory would listen on every interface.
     var rpcServer = new BoltRpcServer(new RpcServer(self.getIp(), self.getPort(), true));
