@@ -5,4 +5,8 @@ import io.rejoindb.records.store.RocksStateStore;
 
 /** The parts of the record service that live as long as one serving session. */
 record ActiveSession(
-    ServingSession session, RocksStateStore store, WriteExecutor executor, ReadBarrier barrier) {}
+    ServingSession session,
+    RocksStateStore store,
+    WriteExecutor executor,
+    ReadBarrier barrier,
+    Prefetcher readPrefetcher) {}

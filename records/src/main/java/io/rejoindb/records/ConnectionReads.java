@@ -132,7 +132,7 @@ final class ConnectionReads {
   private void runWorker(ActiveSession session, ReadBatch batch) {
     ReadBatch.TurnResult result = ReadBatch.TurnResult.FAILED;
     try {
-      result = batch.executeOnSnapshot(session.store());
+      result = batch.executeOnSnapshot(session.store(), session.readPrefetcher());
     } catch (RuntimeException | Error failure) {
       service.reportFailure(failure);
     }

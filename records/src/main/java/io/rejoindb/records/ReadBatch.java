@@ -8,12 +8,21 @@ import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowSnapshot;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Reads of one connection that share a leadership confirmation. They take effect in order. */
 final class ReadBatch extends RequestBatch {
   /** A worker hands a batch back after this much data, so that others get their turn. */
   private static final long MAX_BYTES_PER_TURN = 1 << 20;
+
+  /** A worker times this many reads to find out whether they wait for the disk. */
+  private static final int PROBE_REQUEST_COUNT = 4;
+
+  private static final long MIN_DISK_PROBE_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+
+  /** Fewer reads are done before a prefetch thread has woken. */
+  private static final int MIN_PREFETCHED_REQUEST_COUNT = 8;
 
   enum State {
     /** Waits for the read barrier, or for a log entry that advances the clock. */
@@ -46,7 +55,9 @@ final class ReadBatch extends RequestBatch {
 
   private int executedCount;
   private int completedCount;
+  private long turnBytes;
   private boolean isNextRequestScan;
+  private boolean hasPrefetched;
 
   ReadBatch(long timeMillis) {
     this.timeMillis = timeMillis;
@@ -54,17 +65,38 @@ final class ReadBatch extends RequestBatch {
 
   /** Executes requests from the cache, without blocking. */
   TurnResult executeFromCache(RocksStateStore store) {
-    return executeRequests(store::getCachedRows, false);
+    turnBytes = 0;
+    return executeRequests(store::getCachedRows, false, requests.size());
   }
 
-  TurnResult executeOnSnapshot(RocksStateStore store) {
+  TurnResult executeOnSnapshot(RocksStateStore store, Prefetcher prefetcher) {
+    turnBytes = 0;
     try (RowSnapshot snapshot = store.tryOpenSnapshot()) {
       if (snapshot == null) {
         return TurnResult.FAILED;
       }
-      return isNextRequestScan && tryExecuteInParallel(snapshot)
-          ? TurnResult.YIELDED
-          : executeRequests(() -> snapshot, true);
+      if (!isNextRequestScan) {
+        probeDisk(snapshot, prefetcher);
+      } else if (tryExecuteInParallel(snapshot)) {
+        return TurnResult.YIELDED;
+      }
+      return executeRequests(() -> snapshot, true, requests.size());
+    }
+  }
+
+  /** Executes the first few of many requests, and prefetches for the others if that was slow. */
+  private void probeDisk(RowSnapshot snapshot, Prefetcher prefetcher) {
+    int endIndex = executedCount + PROBE_REQUEST_COUNT;
+    if (hasPrefetched || requests.size() - endIndex < MIN_PREFETCHED_REQUEST_COUNT) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    // A request that ends the probe early runs again in the rest of the turn, with the same result.
+    var _ = executeRequests(() -> snapshot, true, endIndex);
+    hasPrefetched = System.nanoTime() - startNanos >= MIN_DISK_PROBE_NANOS;
+    if (hasPrefetched) {
+      // A copy, because the connection's thread may change the list after this turn.
+      prefetcher.prefetchRecords(List.copyOf(requests.subList(executedCount, requests.size())));
     }
   }
 
@@ -78,17 +110,16 @@ final class ReadBatch extends RequestBatch {
     return count > 0;
   }
 
-  private TurnResult executeRequests(Supplier<RowReader> rows, boolean canScan) {
-    long readBytes = 0;
+  private TurnResult executeRequests(Supplier<RowReader> rows, boolean canScan, int endIndex) {
     try {
-      while (executedCount < requests.size() && readBytes < MAX_BYTES_PER_TURN) {
+      while (executedCount < endIndex && turnBytes < MAX_BYTES_PER_TURN) {
         if (!canScan && requests.get(executedCount).isScan()) {
           isNextRequestScan = true;
           return TurnResult.NEEDS_WORKER;
         }
         KeyspaceReader keyspace = new KeyspaceReader(rows.get(), timeMillis);
         requests.get(executedCount).execute(keyspace);
-        readBytes += keyspace.getReadBytes();
+        turnBytes += keyspace.getReadBytes();
         executedCount++;
       }
       return TurnResult.YIELDED;

@@ -13,7 +13,7 @@ final class ReadWorkers {
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
 
   private final ForkJoinPool lookupPool = createPool("read-worker", THREAD_COUNT);
-  private final ForkJoinPool prefetchPool = createPool("prefetch-worker", THREAD_COUNT / 2);
+  private final ForkJoinPool prefetchPool = createPool("prefetch-worker", 2 * THREAD_COUNT);
   private final ForkJoinPool scanPool = createPool("scan-worker", THREAD_COUNT / 2);
 
   void executePrefetch(Runnable task) {

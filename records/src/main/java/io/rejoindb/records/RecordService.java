@@ -71,7 +71,12 @@ public final class RecordService {
     WriteExecutor executor =
         new WriteExecutor(session, port, current, readWorkers, options, this::reportFailure);
     activeSession =
-        new ActiveSession(session, current, executor, new ReadBarrier(session, port, current));
+        new ActiveSession(
+            session,
+            current,
+            executor,
+            new ReadBarrier(session, port, current),
+            Prefetcher.createForSlowReads(current, readWorkers));
     executor.start();
   }
 

@@ -78,7 +78,7 @@ final class WriteExecutor {
     this.store = store;
     this.options = options;
     this.failureHandler = failureHandler;
-    prefetcher = new Prefetcher(store, workers);
+    prefetcher = Prefetcher.createForWrites(store, workers);
     queue = new WriteQueue(options);
     deferredWrites = new DeferredWrites(options);
     overlay = new RowOverlay(store.getLatestRows());
