@@ -13,8 +13,8 @@ the cluster. The options that were not chosen were judged on paper, not built.
 | Flood over three pseudo-random links per process | Chosen. The diameter is logarithmic, and nothing is sent while nothing changes, but for a heartbeat. |
 
 `GossipTest` runs every process's gossip on one thread, over in-memory channels. One leader change cost
-each process 669 received bytes with 10 groups and 666 with 400. What does grow is the first message on a
-link, which lists every view, and the number of changes.
+each process 669 received bytes with 10 groups and 666 with 400. What does grow is the start of a link
+and the number of changes: see [site-simulation.md](site-simulation.md).
 
 Views were going to be ordered by term. But a group restored from an old copy goes back in term, and its
 old view would then win for good. So a view has its own version, and a leader that sees another view of its

@@ -16,8 +16,19 @@ a slow leader.
 
 Only the last was built. `BalancePolicyTest` runs it on 400 groups over 100 machines, starting with
 more than 15 leaders on one machine: within five rounds no machine has more than 5 (the mean is 4),
-and moves have stopped. That test gives each leader exact counts. It has not been measured on a real
-fleet, where gossip lags.
+and moves have stopped. That test gives each leader exact counts.
+
+Herding was measured on a throwaway model: the real policy and placement for 400 groups, checks every 10 to 20 s,
+every leader at first on seat 0, and counts that lag. Simulated gossip lags by 65 ms at the median.
+
+| Machines | Lag | Most leaders on a machine | Moves | Last move after |
+| --- | --- | --- | --- | --- |
+| 600 | 0; 0.15 s; 1 s; 5 s | From 3 to 1 | 199; 201; 235; 547 | 39; 66; 95; 186 s |
+| 60 | 0; 0.15 s; 1 s | From 28 to 7 | 264; 272; 377 | 35; 48; 60 s |
+| 60 | 5 s | From 28 to 11 | 6,227 in 10 minutes | Never ends |
+
+So the real lag wastes 1 to 3% of the moves, and nothing was changed. Moves stop converging only if all counts
+lag by a good part of the interval.
 
 The leader's status does not say whether a follower is warm. Instead of adding that, the balancer
 requires the same term and membership at two checks that are at least the warm-up time apart. Every

@@ -91,6 +91,12 @@ before its first message.
 | Keep the generation in memory until a leader answers | Recovery needs it durable, with no leader. Opening the log and RocksDB writes too. |
 | State the exception | Chosen. The writes are those of an ordinary restart. |
 
+No design can do without the exception. Let forced recoveries on A and on B leave histories H1 and H2, and cut the
+power. A's volume is the same, byte for byte, as in a run where B's force never happened. There it must be
+opened and take part in a recovery, which makes a generation and a promise durable before a leader exists. While
+B is slow or cut off, A cannot tell the two runs apart, so it writes in both. Asking first would only narrow the
+exception to the case without a leader.
+
 `REUSE_REFUSED_SIBLING_VOLUME` shows that the volume still counts as matching in its own history.
 
 ## Ten million seeds
@@ -180,6 +186,19 @@ It took about 21 million seeds on earlier commits before one reached this, so mo
 
 ## Loose ends in the checkers
 
-A second reader found that the accounting for declared members never forgets that a process was told. A
-coordinator that wrongly kept a withdrawn declaration would end its run as beyond the bound, not as a failure.
-Seeds 6616918 and 7166068 have no scripted scenario of their own.
+**Declarations.** A second reader found that the accounting for declared members never forgot that a process was
+told. A coordinator that wrongly kept a withdrawn declaration would have ended its run as beyond the bound, not as
+a failure. Reading the core's own table would excuse exactly that bug, so `HeldDeclarations` follows the messages
+instead: the excuse ends when the holder receives the member's report, or promises to a coordinator without the
+declaration. It does not model the third withdrawal, on a committed membership, so it is still lenient there.
+
+**Gaps.** The fix for seed 1591010 forgot the last membership at any gap in the committed entries. A second reading
+found that too loose: it held in every history at any time, so a core that skipped entries would have switched the
+check of rule 2 off instead of failing. A gap has one legitimate cause, entries that a forced history inherits and
+that were applied under its ancestor. Those all precede the first index at which the history serves, so any other gap
+is now a violation. The same index closed an older hole: no recovery of a forced history was held to rule 4, because
+the checker could not tell it from the forced one. 20,000 seeds pass with both changes.
+
+**Scripts.** Seed 7166068 is now `CUT_OFF_WITNESS_WITH_ZOMBIE`, and the removed refinement is its mutant, which gives a
+wrong answer there. Seed 6616918 ends beyond the bound, so it is a test of the accounting:
+`FaultBoundTest.recoveryThatUsesDeclarationOfServingLeaderEndsRun`.

@@ -35,17 +35,24 @@ public final class SiteReport {
         | Settled after | Stale replicas |
         | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |\
         """);
-    Site site = new Site(groupCount);
-    for (Phase phase : Phase.values()) {
-      output.accept(formatRow(groupCount, phase, site.runPhase(phase)));
-    }
-    byte[] encodedViews = GossipCodec.encode(new GossipMessage.Views(site.getViews()));
+    byte[] encodedViews = runPhases(groupCount, output);
     output.accept(
         String.format(
             Locale.ROOT,
             "%nAll views: %.1f kB encoded, %.0f kB on the heap%n",
             encodedViews.length / BYTES_PER_KILOBYTE,
             measureHeapSize(encodedViews) / BYTES_PER_KILOBYTE));
+  }
+
+  /**
+   * Returns the encoded views, and not the site, whose garbage would distort a heap measurement.
+   */
+  private static byte[] runPhases(int groupCount, Consumer<String> output) {
+    Site site = new Site(groupCount);
+    for (Phase phase : Phase.values()) {
+      output.accept(formatRow(groupCount, phase, site.runPhase(phase)));
+    }
+    return GossipCodec.encode(new GossipMessage.Views(site.getViews()));
   }
 
   private static String formatRow(int groupCount, Phase phase, Site.PhaseResult result) {
