@@ -45,6 +45,7 @@ run_bench() {
   local system=$1 prefix=$2 command=("$root/benchmarks/driver" "$1")
   shift 2
   [[ $system != rejoindb ]] || command=("$root/rejoindb" bench)
+  [[ $system != baseline ]] || command=("${BASELINE:?expected a checkout}/rejoindb" bench)
   echo "${prefix##*/}" >&2
   if ! "${command[@]}" --json --plot "$prefix.svg" "$@" >"$prefix.json" 2>"$prefix.log"; then
     mv "$prefix.json" "$prefix.failed"

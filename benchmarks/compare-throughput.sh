@@ -1,31 +1,30 @@
 #!/usr/bin/env bash
 # Usage: compare-throughput.sh OUTPUT_DIRECTORY [BENCH_OPTION...]
 # Measures one group of RejoinDB, etcd and SOFAJRaft in turn, with uniform keys and 1 KiB values.
-# Environment: RUN_COUNT (3), SYSTEMS, CASES, CONCURRENCY (4096).
+# Environment: RUN_COUNT (3), SYSTEMS, CASES, CONCURRENCY (4096), and BASELINE: the checkout of
+# another version of RejoinDB, which is measured as the system "baseline".
 . "$(dirname "$0")/common.sh"
 
 output_directory=${1:?expected OUTPUT_DIRECTORY}
 shift
-bench_options=("$@")
-add_default_options --workload=key-value --distribution=uniform --keys-per-group=100000 \
-  --value-size=1KiB --preload --duration=10s
-systems=${SYSTEMS:-rejoindb etcd jraft}
+systems=${SYSTEMS:-rejoindb ${BASELINE:+baseline} etcd jraft}
 concurrency=${CONCURRENCY:-4096}
 
 declare -A options_by_case=(
-  [writes]="--concurrency $concurrency --read-share 0"
-  [reads]="--concurrency $concurrency --read-share 1"
-  [mix]="--concurrency $concurrency --read-share 0.8"
-  [one-writer]="--concurrency 1 --read-share 0"
-  [one-reader]="--concurrency 1 --read-share 1"
-  [average-group]="--writes-per-second 150 --reads-per-second 625"
+  [writes]="--keys-per-group=100000 --concurrency=$concurrency --read-share=0"
+  [reads]="--keys-per-group=100000 --concurrency=$concurrency --read-share=1"
+  [mix]="--keys-per-group=100000 --concurrency=$concurrency --read-share=0.8"
+  [one-client]="--keys-per-group=10000 --concurrency=1 --read-share=0.5"
+  [average-group]="--keys-per-group=100000 --writes-per-second=150 --reads-per-second=625"
 )
 
-# Gives each system its better setting for the case.
+# Gives each system its best setting for the case.
 get_system_options() {
   case $1.$2 in
-    etcd.*) echo --attempt-timeout 10s ;;
-    jraft.mix | jraft.reads) echo --apply-batch 256 ;;
+    baseline.*) echo --client-threads=8 ;;
+    etcd.*) echo --attempt-timeout=10s ;;
+    jraft.writes) echo --apply-batch=256 --concurrency=2048 ;;
+    jraft.*) echo --apply-batch=256 ;;
   esac
 }
 
@@ -34,10 +33,13 @@ require_programs jq
 mkdir -p "$output_directory"
 build_drivers
 for run in $(seq "${RUN_COUNT:-3}"); do
-  for case_name in ${CASES:-writes reads mix one-writer one-reader average-group}; do
+  for case_name in ${CASES:-writes reads mix one-client average-group}; do
     for system in $systems; do
-      read -ra options <<<"${options_by_case[$case_name]} $(get_system_options "$system" "$case_name")"
-      run_bench "$system" "$output_directory/$case_name.$system.$run" "${options[@]}" "${bench_options[@]}"
+      read -ra options <<<"$(get_system_options "$system" "$case_name") ${options_by_case[$case_name]}"
+      bench_options=("$@")
+      add_default_options "${options[@]}" --workload=key-value --distribution=uniform \
+        --value-size=1KiB --preload --duration=10s
+      run_bench "$system" "$output_directory/$case_name.$system.$run" "${bench_options[@]}"
     done
   done
 done
