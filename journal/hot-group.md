@@ -53,8 +53,59 @@ third of it. That costs a tenth of the leader's applier.
 Write stalls of about 100 ms occur on the disk and not on tmpfs, and fit five members flushing 50 MB at once;
 bounding the writeback did not remove them.
 
+## A larger memtable
+
+The roofline above blamed the disk, so the next step was to write less. At 256 MiB, a memtable merges 2.6 updates of each
+key of this workload instead of 1.3, and level 0 is compacted less often. The 20/80 mix, alternating on an idle VM:
+
+| | 64 MiB, eight level 0 files | 256 MiB, four |
+| --- | --- | --- |
+| Thousand operations/s | 614, 619, 642 | 684, 693, 675 |
+| Write p99, ms | 119, 120, 126 | 55, 47, 61 |
+| Longest write stall, ms | 128, 101, 96 | 34, 22, 42 |
+| Disk writes of the whole run per operation, kB | 2.9, 2.9, 2.8 | 2.5, 2.4, 2.5 |
+| Mean memory per process, MiB | 340, 327, 336 | 511, 516, 508 |
+
+**The wrong guess:** writes alone did not get faster (162k to 159k, and 122k to 120k a few minutes later), though each wrote
+15% less. So the disk caused the stalls, but the leader's applier sets the rate. In a profile on the busy VM, 58% of it is
+the skip list's search for the insertion point, and 13% the lookup in the row cache. Both wait for memory: a node holds its
+value, so each step touches another page. The price of the larger memtable is memory, and four times the replay after a
+crash, so only a store at 64 MiB/s or more gets it.
+
+On top of it, one run each on an idle VM:
+
+| | Thousand writes/s | Mix, thousand operations/s | Kept |
+| --- | --- | --- | --- |
+| 256 MiB alone | 159 | 658 | |
+| Huge pages for malloc and the heap | 171 | 709 | As a setting for the operator; an average group's memory with it was not measured |
+| Direct I/O for flushes and compactions | 158 | 638 | No |
+| Flushes and compactions limited to 150 MiB/s | | 669 | No |
+
+With 1.5 million keys, one run with the larger memtable, eight arenas and `HyperClockCache` together reached 34k operations/s,
+against 94k without them. Both had write stalls of 0.4 to 0.6 s, and measured only the seconds after the preload, when five
+members compact on one disk. The cause of the difference was not isolated.
+
+## SOFAJRaft's settings
+
+Our driver reached 58k writes/s where an earlier one had recorded 103k. On the same kind of idle VM as our runs, **that earlier
+driver reached 56k** at 104 µs, and ours 59k with the same batch size and concurrency. So the 103k belongs to another machine
+or day, and only figures from one run compare. One run each:
+
+| Settings, cumulative | Concurrency | `applyBatch` | Thousand writes/s | CPU per write, µs |
+| --- | --- | --- | --- | --- |
+| 3 GiB heap, parallel collector | 4,096 | 32 | 57 | 145 |
+| | 512 | 32 | 71 | 120 |
+| Four collector threads; direct buffers for Netty | 2,048 | 32 | 73 | 99 |
+| No compression, compaction or statistics in its log; a larger append buffer | 2,048 | 32 | 70 | 103 |
+| | 4,096 | 256 | 73 | 97 |
+| A pre-touched heap on huge pages, 2 GiB of it young | 2,048 | 256 | **79** | 100 |
+| The same on another VM | 2,048 | 32 | 59 | 132 |
+| | 1,024 | 256 | 71 | 112 |
+
+The comparison uses the best row.
+
 ## Still open
 
-- `orders` is limited by reads: each range and each large hash opens a RocksDB iterator, and four threads serve scans.
-- With 1 MiB values, half of the read workers' time is RocksDB's verification of blobs.
-- Not tried: staggered flushes, encoding an entry once for all followers, io_uring, leader leases.
+- The applier is one thread. Not tried: inserting from several threads, or writing table files without a skip list.
+- Several groups on one machine share its cores with their JVMs' compilers; see [the figures](../docs/performance.md#throughput).
+- Not tried: encoding an entry once for all followers, io_uring, leader leases.
