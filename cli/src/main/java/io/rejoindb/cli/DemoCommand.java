@@ -29,12 +29,16 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class DemoCommand implements Callable<Integer> {
   private static final Duration WARM_UP = Duration.ofSeconds(3);
+  private static final int CORES_PER_GROUP = 2;
+  private static final int MAX_DEFAULT_GROUP_COUNT = 4;
 
   @Option(
       names = "--groups",
       paramLabel = "N",
-      description = "The number of replica groups (default: ${DEFAULT-VALUE}).")
-  int groupCount = 4;
+      description = "The number of replica groups (default: ${DEFAULT-VALUE} on this machine).")
+  int groupCount =
+      Math.clamp(
+          Runtime.getRuntime().availableProcessors() / CORES_PER_GROUP, 1, MAX_DEFAULT_GROUP_COUNT);
 
   @Option(
       names = "--directory",
