@@ -17,6 +17,7 @@ final class Dispatcher {
 
   private final IoContext context;
   private final TopologyLoader topologyLoader;
+  private final ProbeDelay probeDelay = new ProbeDelay(System.nanoTime());
   private final List<GroupRouter> routers = new ArrayList<>();
   private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
   private final CallQueue awaitingTopology;
@@ -98,7 +99,8 @@ final class Dispatcher {
   private void onTopologyLoaded(List<GroupLayout> groups) {
     if (routers.isEmpty()) {
       for (GroupLayout group : groups) {
-        GroupRouter router = new GroupRouter(context, routers.size(), group, topologyLoader);
+        GroupRouter router =
+            new GroupRouter(context, routers.size(), group, topologyLoader, probeDelay);
         routers.add(router);
         Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);
       }

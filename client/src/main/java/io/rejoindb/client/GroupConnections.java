@@ -13,9 +13,6 @@ import java.util.function.Consumer;
  * on first use, and those to former leaders, which stay open while they still deliver replies.
  */
 final class GroupConnections {
-  /** After this silence the client probes for another leader, and leaves a former leader. */
-  static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /** After this silence a connection is assumed broken. Above the server's hold time. */
   static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -62,9 +59,9 @@ final class GroupConnections {
     return false;
   }
 
-  boolean isLeaderSilent(long nowNanos) {
+  boolean isLeaderSilent(long nowNanos, long delayNanos) {
     for (Connection connection : leaderConnections.values()) {
-      if (connection.getSilenceNanos(nowNanos) > PROBE_DELAY_NANOS) {
+      if (connection.getSilenceNanos(nowNanos) > delayNanos) {
         return true;
       }
     }
@@ -78,7 +75,7 @@ final class GroupConnections {
       boolean isStale =
           leaderConnections.containsValue(connection)
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
-              : silenceNanos > PROBE_DELAY_NANOS || connection.getPendingCount() == 0;
+              : silenceNanos > ProbeDelay.MIN_NANOS || connection.getPendingCount() == 0;
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
       }

@@ -21,7 +21,6 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Enough for the old and new addresses of seven members. */
   private static final int MAX_MEMBER_ADDRESSES = 16;
 
-  private static final long TOPOLOGY_RELOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
@@ -32,6 +31,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private final int groupId;
   private final GroupLayout layout;
   private final TopologyLoader topologyLoader;
+  private final ProbeDelay probeDelay;
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
   private final CallQueue inBackoff;
@@ -47,11 +47,17 @@ final class GroupRouter implements LeaderSearch.Listener {
   private long nextWatermarkNanos = System.nanoTime();
   private boolean isWatermarkStale;
 
-  GroupRouter(IoContext context, int groupId, GroupLayout layout, TopologyLoader topologyLoader) {
+  GroupRouter(
+      IoContext context,
+      int groupId,
+      GroupLayout layout,
+      TopologyLoader topologyLoader,
+      ProbeDelay probeDelay) {
     this.context = context;
     this.groupId = groupId;
     this.layout = layout;
     this.topologyLoader = topologyLoader;
+    this.probeDelay = probeDelay;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
     this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
     this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
@@ -157,7 +163,10 @@ final class GroupRouter implements LeaderSearch.Listener {
   public void onLeaderFound(ServerAddress address) {
     long nowNanos = System.nanoTime();
     stopSearch();
-    nextProbeNanos = nowNanos + GroupConnections.PROBE_DELAY_NANOS;
+    if (address.equals(leader)) {
+      probeDelay.recordNeedlessProbe(nowNanos);
+    }
+    nextProbeNanos = nowNanos + probeDelay.getNanos(nowNanos);
     routingFailure = null;
     setLeader(address);
     connections.closeStaleConnections(nowNanos);
@@ -216,7 +225,8 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
     connections.closeStaleConnections(nowNanos);
-    if (connections.isLeaderSilent(nowNanos)) {
+    long probeDelayNanos = probeDelay.getNanos(nowNanos);
+    if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }
     refreshWatermarkIfDue(nowNanos);
@@ -225,7 +235,7 @@ final class GroupRouter implements LeaderSearch.Listener {
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (!hasCalls) {
       stopSearch();
-    } else if (search != null && search.getDurationNanos(nowNanos) > TOPOLOGY_RELOAD_DELAY_NANOS) {
+    } else if (search != null && search.getDurationNanos(nowNanos) > 2 * probeDelayNanos) {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       topologyLoader.requestLoad();
     }
