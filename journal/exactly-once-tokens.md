@@ -25,6 +25,19 @@ second, ten minutes are 120 million tokens. They must survive failover and snaps
 The first round includes compiling the token code. A client with one request in flight shares no rows, so it
 saves only the lookups; that case was not measured.
 
+## The cost in a whole group
+
+Separate runs with and without tokens gave 8, 13 and 7% on 8 vCPUs and 1% on 32, while runs of one variant differed
+by 20%. `benchmarks/driver exactly-once` instead switches tokens in one running group, in rounds of off, on, on,
+off. Nine runs gave 6.0 ± 2.0%; [performance.md](../docs/performance.md#witnesses-and-exactly-once-writes) lists
+them. One run with 100 B values gave 6.1 ± 4.6%, and one with 8 writes in flight 4.2 ± 6.1%.
+
+In a profile, tokens added about 15% to the write executor, over half of it the two CRCs of the arguments. The
+rest is three more arguments to encode and parse. The applier, which is the busiest thread, gets one more row for
+each stream and entry. Remembering the last stream and a faster codec were the only reductions. One run before them
+gave 7.2 ± 3.9%, so their gain is below what this method resolves. A single CRC would halve the checksum's cost,
+but would miss one reused token in four billion, and would change the stored fingerprints.
+
 ## Forgetting
 
 Deleting tokens one by one would double the writes. Tokens are instead keyed by a generation that lasts one
