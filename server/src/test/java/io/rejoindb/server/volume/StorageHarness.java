@@ -63,6 +63,10 @@ final class StorageHarness implements StorageListener, Closeable {
   final List<Object> notifications = new ArrayList<>();
   private final LocalDisk localDisk;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+
+  /** Receives the callbacks that need not wake the core. A test may set a queue of its own. */
+  volatile BlockingQueue<Runnable> lazyEvents = events;
+
   private final EventLoopGroup network =
       new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
 
@@ -79,7 +83,9 @@ final class StorageHarness implements StorageListener, Closeable {
             OPTIONS,
             new Random());
     volume.saveState(volume.getState().withHistory(HISTORY));
-    storage = new ThreadedReplicaStorage(volume, events::add, (source, _) -> connect(source), this);
+    storage =
+        new ThreadedReplicaStorage(
+            volume, new QueueExecutor(), (source, _) -> connect(source), this);
     new ServerBootstrap()
         .group(network)
         .channel(LocalServerChannel.class)
@@ -180,5 +186,17 @@ final class StorageHarness implements StorageListener, Closeable {
         initializer.accept(channel);
       }
     };
+  }
+
+  private final class QueueExecutor implements CoreExecutor {
+    @Override
+    public void execute(Runnable callback) {
+      events.add(callback);
+    }
+
+    @Override
+    public void executeLazily(Runnable callback) {
+      lazyEvents.add(callback);
+    }
   }
 }

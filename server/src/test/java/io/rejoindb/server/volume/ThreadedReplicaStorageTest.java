@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,19 @@ class ThreadedReplicaStorageTest {
     assertThat(storage.getMetrics().getSyncCount()).isLessThanOrEqualTo(3);
     assertThat(replica.readFrom(98))
         .containsExactly(createEntries(1, 98, 98).getFirst(), createEntries(2, 99, 99).getFirst());
+  }
+
+  @Test
+  void anApplyWakesTheCoreOnlyIfAnotherIsPending() throws Exception {
+    replica.awaitDone(done -> storage.appendEntries(createEntries(1, 1, 2), done));
+    replica.lazyEvents = new LinkedBlockingQueue<>();
+
+    storage.applyEntries(createEntries(1, 1, 1), recordCompletion(1));
+    assertThat(replica.lazyEvents.poll(30, TimeUnit.SECONDS)).isNotNull();
+
+    storage.applyEntries(createEntries(1, 2, 2), recordCompletion(2));
+    replica.runUntil(() -> completed.contains(2));
+    assertThat(replica.lazyEvents).isEmpty();
   }
 
   @Test
