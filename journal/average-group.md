@@ -56,11 +56,44 @@ since it depends on clocks and voters do not honor it. Three alternating runs of
 | Read p99, ms | 1.9, 2.2, 1.8 | 1.2, 6.4, 1.4 |
 | One client's read p50, ms, one run | 0.50 | 0.24 |
 
+## Second round
+
+[hedging.md](hedging.md), [flush-stalls.md](flush-stalls.md) and the third round of [jvm-options.md](jvm-options.md) have
+the changes that were kept, with their gains. They cut packets on slow networks, stalls, memory and the CPU time after a
+start. A warm group on loopback gained little: against `baseline` its cores and p99 are within the spread of the runs.
+
+Before that round, on an idle VM, in millicores and wake-ups/s from second 40 to 60:
+
+| Threads | Leader | Four followers | Witness |
+| --- | --- | --- | --- |
+| Core | 212; 2,323 | 285; 3,143 | 10; 64 |
+| Log writer | 34; 575 | 119; 2,212 | 8; 91 |
+| Applier | 20; 193 | 12; 81 | |
+| Write executor | 17; 185 | | |
+| Compilers | 24 | 87 | 3 |
+
+A core thread's wake-up costs 90 µs, where a bare timer wake-up in C costs 33. Of its samples, 45% are in the kernel, 17%
+in Netty and about 12% in our code. No Java method has 1%, so the likely cost is cold caches.
+
+| Candidate | Evidence | Verdict |
+| --- | --- | --- |
+| The core sleeps through a single apply's completion | Side by side, once: 0.52 to 0.50 cores, 7,034 to 6,984 wake-ups/s. We expected 190 fewer. | Kept; within the noise |
+| One `O_DSYNC` write | In C: 121 against 128 µs of CPU, p50 0.23 against 0.24 ms, the same 3.4 context switches | Not adopted |
+| Linux AIO with an eventfd, on the core's loop | In C: 70 to 77 µs of CPU, 2 switches, the same p50 | Not built. Part of the saving only moves to a kernel worker, and `io_submit` may wait for the file system on a network thread. At most 0.12 cores. |
+| The log writer sends the acknowledgement | At most 600 wake-ups/s, 0.05 cores | Not built: two threads would share a socket and the follower's state |
+| Writes run on the connection's loop | At most 0.03 cores | Not built: a cache miss would have to undo half a command |
+| The fourth follower gets batches | [hedging.md](hedging.md) | Rejected: the p99 rose by 58% |
+
+The three that were not built would together save at most 0.2 cores. Reaching 0.3 takes fewer messages, and
+most are the three confirmations of each read. Three voters of six would intersect every election, but not every recovery,
+so only leases remove them.
+
+The round trip of the first roofline, 0.17 ms, is between two vCPUs. On the idle VM the same kind of probe took 0.04 to 0.06 ms
+and 20 µs of CPU a message, probably because both ends stayed on one vCPU. The floor therefore depends on placement.
+
 ## Still open
 
-- Four of about twenty short runs had a write stall of 100 to 195 ms. The three whose times we compared
-  coincided with a memtable flush, but other flushes caused none. The cause was not found.
-- The first suspect was preallocation. Five processes that fill 32 MiB each raise a concurrent sync only
-  from 0.5 to 2.3 ms, for 0.15 s. Syncing every 256 KiB halves that. Nothing was changed.
-- `RJ.GET` of a hash that has ever exceeded 2 KiB needs a cursor, and so a worker thread. That is the likely
-  reason why over half of the `orders` workload's `RJ.GET`s go to a worker, for 0.08 cores.
+- A warm group's p99 is about 3 to 5 ms for writes where the floor is under 1 ms. Compilation and G1 explain a part of it.
+  The rest was not traced request by request.
+- Five processes that preallocate 32 MiB each raise a concurrent sync from 0.5 to 2.3 ms, for 0.15 s. Syncing every
+  256 KiB halves that. Nothing was changed.

@@ -94,6 +94,60 @@ G1 stays. At the average load it stops the leader for about 2 ms every 2 to 4 s,
 shows at p99.9 but not at p99. In the last 110 s of a five-minute `key-value` run, the six processes had 62
 pauses with a median of 2.2 ms and a maximum of 5.0 ms.
 
+## Third round: less inlining
+
+In its first 25 s a group spent 24 of 44 CPU seconds in the compilers, and every restart repeats a member's share.
+Screening on the busy VM, in CPU seconds of the six processes after 25 s, one run each:
+
+| Option | C1 | C2 |
+| --- | --- | --- |
+| Defaults | 7.2 | 16.4, unfinished |
+| No replay of the AOT training | 7.8 | 17.6, unfinished |
+| `InlineSmallCode=1000` | 6.5 | 12.7 |
+| `FreqInlineSize=100` | 6.6 | 9.1 |
+| Both, and `MaxInlineLevel=9` | 7.0 | 9.0 |
+| That, and `C1MaxInlineLevel=2`, `C1MaxInlineSize=15` | 5.5 | 9.3 |
+| `FreqInlineSize=60`, `InlineSmallCode=500`, `MaxInlineLevel=6` | 7.0 | 7.5 |
+
+`FreqInlineSize` and the two C1 options were adopted. On an idle 32-vCPU VM the variants ran side by side on separate
+vCPUs, on tmpfs, once each. The last column also had `InlineSmallCode=1000` and `MaxInlineLevel=9`.
+
+| | Defaults | `FreqInlineSize=100` | And the C1 options |
+| --- | --- | --- | --- |
+| Average load: C1 / C2 seconds after 90 s | 7.2 / 26.9 | 7.3 / 16.4 | 5.8 / 15.6 |
+| Cores from second 70 to 90 | 0.54 | 0.50 | 0.51 |
+| Leader / follower MiB | 97 / 88 | 90 / 83 | 86 / 81 |
+| Rolling restart on 4 vCPUs: cores | 3.0, 3.0 | 2.6, 2.6 | 2.6 |
+| Its write p99, ms | 35, 28 | 30, 30 | 27 |
+| Top writes on 10 vCPUs: thousand/s; CPU µs each | 112; 79.6 | 108; 80.9 | 108; 80.9 |
+| Top reads: thousand/s; CPU µs each | 790; 3.2 | 412; 3.0 | 724; 3.3 |
+
+The 412,000 was not explained; the server was mostly idle in that run. Two pairs of read runs on the busy VM had 3
+and 5% more CPU time per read with the option. Transparent huge pages cost 13 MiB and gained nothing at the average load.
+With C1 only, the rolling restart used 2.1 cores and had a p99 of 23 ms, but a hot group needs C2, and the choice cannot
+be changed in a running JVM.
+
+## Third round: scheduling
+
+Beside two busy loops on three vCPUs, a group's write p99 was 16 ms. It was 11 ms with the loops at nice 10 or 19,
+7.8 ms with them in `SCHED_IDLE`, and 6.1 ms without them. So we expected a gain from a lower priority for the compilers.
+On the idle VM, in seconds 5 to 30, once each:
+
+| | Write / read p99, ms |
+| --- | --- |
+| Unchanged | 4.3 / 3.5 |
+| Compilers at nice 10 | 4.2 / 3.9 |
+| A 0.3 ms scheduler slice for the request threads (`sched_setattr`) | 4.1 / 3.5 |
+| Compilers in `SCHED_IDLE` | 3.5 / 2.4 |
+| The load generator's compilers too | 2.8 / 1.9 |
+
+Only `SCHED_IDLE` helps, and it was rejected: on a saturated machine code would stay interpreted, and a descheduled
+compiler thread can hold up a safepoint or the one malloc arena. Nice 10 did not help the rolling restart above either
+(p99 28.5 and 28.4 ms). The last row shows that a short benchmark also measures its own generator's compilation.
+
+A young collection of the `orders` leader comes every 1.8 s and takes 2 to 4.6 ms. No allocation site has over 6% of
+its 9 MB/s. One GC thread shortened the pause by about 0.6 ms, but a hot group needs two.
+
 ## AOT cache
 
 The training run is a group of three and a witness in one JVM, through `init`, load, a leader's restart and
