@@ -80,3 +80,33 @@ the audit now checks them first.
 
 After the last change to the core, the audit ran once more at a806331, on an 8-vCPU VM: 286,529 and 250,233
 requests, 30 faults, no violation.
+
+## After chunked values, cached scans and the faster handover
+
+The audit had three gaps. It never read a large value back; its only range was in a partition too large for the
+cache of key lists; and no fault moved a leader on purpose. Appending does not suit values of megabytes, so five keys
+are overwritten with unique values instead. A value's write and its reads must be consecutive in a linearization, so
+two values that each precede the other, in real time or on one connection, are a violation. The history holds a label
+for each value, and the client compares every byte.
+
+On 3 cores of a shared 32-core AMD EPYC VM, with volumes on tmpfs. Each completed row has 18 faults and 21 checks
+(20 at 2bc2fc9), which each failed on a falsified history.
+
+| Commit | Seed | Witness | Requests | Successful | Appends of unknown outcome (applied) | Register writes: successful, unknown | Refusals checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2bc2fc9 | 61 | no | 611,885 | 202,420 | 1,754 (374) | 2,392, 96 | 17,251 | 0 |
+| 2bc2fc9 | 61 | yes | did not complete | | | | | not checked |
+| 5b56d27 | 71 | no | 871,063 | 190,700 | 1,692 (381) | 1,725, 168 | 12,645 | 0 |
+| 5b56d27 | 71 | yes | 842,481 | 173,336 | 1,873 (511) | 1,496, 211 | 8,196 | 0 |
+| cfa2a2a | 81 | no | 558,040 | 173,884 | 1,477 (243) | 1,967, 67 | 20,376 | 0 |
+| cfa2a2a | 81 | yes | 554,553 | 162,620 | 1,459 (342) | 1,928, 68 | 9,546 | 0 |
+| 15366d4 | 91 | no | 580,229 | 180,803 | 1,459 (321) | 2,015, 69 | 17,149 | 0 |
+| 15366d4 | 91 | yes | 555,086 | 166,421 | 1,565 (330) | 1,944, 76 | 10,966 | 0 |
+
+Seeds 61 and 71 shared their cores with simulations. In the run that did not complete, a retried write of 8 MiB got
+no success for 60 s, while processes stalled and the group elected 29 leaders in 70 s. That did not recur once values
+were chunked and the election timeout adapted to slow machines; the two changes were not tested apart.
+
+Read without a safety finding: staging and chunks, key lists in the row cache, parallel scans, adaptive hedging, the
+early redirect, load shedding, paced deletion and the slowed timers. One consequence was undocumented: a replica of
+an earlier build exits at the first entry with a chunk, which the runbook now says.

@@ -47,3 +47,16 @@ gave two kinds of difference, neither a bug in the store:
 
 Valkey's hash tests call `MEMORY USAGE` outside any test, which ended the whole unit after two tests. With
 that command added, 72 pass.
+
+## The service alone
+
+`RecordBenchmark`, as reported in commit 95fa563. These figures are from a 32-core AMD EPYC VM under other
+load (load average 25 to 85), so they are low.
+
+| Workload | Requests/s |
+| --- | --- |
+| `SET` | 94,000 to 102,000 |
+| `RJ.ONCE … SET`, sequenced tokens | 80,000 to 94,000 |
+| `RJ.ONCE … SET`, other tokens | 60,000 to 69,000 |
+| `GET` | 1,800,000 |
+| 20% `SET`, 80% `GET` | 490,000 |
