@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: leader-spread.sh
-# Measures how leaders spread over machines after the first start, the failure and return of a
-# machine, a rolling restart and a cold restart. The addresses 127.0.0.x stand for machines.
-# Environment: GROUP_COUNT (12), MACHINE_COUNT (6), BASE_PORT (12000), SETTLE_SECONDS (90).
+# Measures how leaders spread over machines after the first start, the failure and return of two
+# machines, a rolling restart and a cold restart. The addresses 127.0.0.x stand for machines.
+# Environment: GROUP_COUNT (12), MACHINE_COUNT (7), BASE_PORT (12000), SETTLE_SECONDS (90).
 . "$(dirname "$0")/common.sh"
 
 require_programs jq flock
@@ -42,38 +42,41 @@ clean_up() {
   rm -rf "$directory"
 }
 
-# Prints the number of leaders on each machine, then the sum of all terms.
+# Prints the number of leaders on each machine that has replicas.
 get_spread() {
   "$rejoindb" status --config "$config" --json | jq --raw-output '
-    [.groups[].members[] | {host: (.address | split(":")[0]), state}] as $members
-    | ($members | group_by(.host) | map(map(select(.state == "leader")) | length) | join(" "))
-      + ":\([.groups[].term] | add)"'
+    [.groups[].members[] | select(.witness | not) | {host: (.address | split(":")[0]), state}]
+    | group_by(.host) | map(map(select(.state == "leader")) | length) | join(" ")'
+}
+
+count_moves() {
+  awk '/event=TRANSFER_STARTED .* it was requested/ { count++ } END { print count + 0 }' "$directory"/*.log
 }
 
 report_spread() {
+  local initial_spread initial_move_count
+  initial_move_count=$(count_moves)
   until "$rejoindb" status --config "$config" --check >/dev/null; do sleep 1; done
-  local initial final
-  initial=$(get_spread)
+  initial_spread=$(get_spread)
   sleep "${SETTLE_SECONDS:-90}"
-  final=$(get_spread)
-  echo "| $1 | ${initial%:*} | ${final%:*} | $((${final#*:} - ${initial#*:})) |"
+  echo "| $1 | $initial_spread | $(get_spread) | $(($(count_moves) - initial_move_count)) |"
 }
 
 trap clean_up EXIT
 "$rejoindb" config create --directory "$directory" --name orders --groups "${GROUP_COUNT:-12}" >&2
-seq --format '127.0.0.%g zone' "${MACHINE_COUNT:-6}" >"$directory/machines"
+seq --format '127.0.0.%g zone' "${MACHINE_COUNT:-7}" >"$directory/machines"
 "$rejoindb" placement --config "$config" --machines "$directory/machines" \
   --base-port "${BASE_PORT:-12000}" >"$directory/placement"
 mv "$directory/placement" "$directory/addresses"
 
-echo "| Event | Leaders per machine once healthy | After settling | Moves in between |"
+echo "| Event | Leaders per machine once healthy | After settling | Moves by the balancer |"
 echo "| --- | --- | --- | --- |"
 for_each_process '.*' start_process
 "$rejoindb" init --config "$config" >&2
 report_spread "First start"
 
-for_each_process '127.0.0.[12]' stop_process KILL
-for_each_process '127.0.0.[12]' start_process
+for_each_process '127.0.0.[23]' stop_process KILL
+for_each_process '127.0.0.[23]' start_process
 report_spread "Two machines fail and return"
 
 export rejoindb directory config

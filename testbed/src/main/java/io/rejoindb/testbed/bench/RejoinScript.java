@@ -20,6 +20,8 @@ final class RejoinScript implements Script {
     EMPTY
   }
 
+  private static final int INTACT_RESTART_COUNT = 3;
+
   private final VolumeState volumeState;
   private final int followerCount;
   private List<MemberName> followers = List.of();
@@ -50,18 +52,26 @@ final class RejoinScript implements Script {
   @Override
   public void execute(ScenarioRun run) throws IOException, InterruptedException {
     Thread.sleep(SETTLE_TIME);
+    run.load.startPhase("rejoin");
     if (volumeState == VolumeState.INTACT) {
       followers = selectFollowers(run.cluster);
-      performOnFollowers(run, Operation.KILL);
+      for (int count = 0; count < INTACT_RESTART_COUNT; count++) {
+        performOnFollowers(run, Operation.KILL);
+        timeRejoin(run);
+      }
+    } else {
+      timeRejoin(run);
     }
-    run.load.startPhase("rejoin");
+    run.load.startPhase("after");
+    Thread.sleep(SETTLE_TIME);
+  }
+
+  private void timeRejoin(ScenarioRun run) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     performOnFollowers(run, Operation.START);
     run.cluster.waitUntilHealthy(TARGET_GROUP);
     run.recordElapsedMillis("exec_to_voter_ms", startNanos);
     run.load.markEvent("voter");
-    run.load.startPhase("after");
-    Thread.sleep(SETTLE_TIME);
   }
 
   private void performOnFollowers(ScenarioRun run, Operation operation)
