@@ -59,3 +59,19 @@ had ended at 8.5 to 9 GB. Those overwrites ran at 1,888/s with p99 186 ms, again
 The leader picks a source without knowing the path, and the path decided between 95 s and 343 s. Members have different
 files, so several sources cannot share one transfer. The simulator's store has no per-file verification, so there the
 source still verifies first; the new order is covered by `ThreadedReplicaStorageTest` and `CorruptionTest`.
+
+## Three voters on one machine
+
+`bench --scenario catch-up-two-empty --data-size 2GiB` on an idle 32-vCPU VM, one run: both members were voters after
+8.1 s, on the disk that also held the three voters' logs. The write p99 during the copy was 12.7 ms, against 9.2 ms
+with the same three voters before it. So the copy's disk and CPU load does not explain the 34 to 48 ms on separate
+machines. The suspects there are the tunneled network, which the copy saturates, and the witness, whose round trip and
+sync follow the data voters' in every commit. Neither was tested, and nothing was changed.
+
+## Restart with 7.5 GB
+
+Opening the volume took 220 to 250 ms, against about 130 ms for 10 MB on a busier machine. In a wall-clock profile, the
+scan of the newest log segment and of the spare after it took more than half, and reading the unflushed log a fifth;
+RocksDB was a small part. Both scans are bounded whatever the store's size: by the segment size, and by the 512 MiB at
+which a flush is requested. Two attempts on an idle machine's disk were cut off after 200 and 330 s, without output:
+the bulk load alone takes three minutes on tmpfs, and the read-back more.
