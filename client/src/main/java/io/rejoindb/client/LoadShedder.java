@@ -18,6 +18,7 @@ final class LoadShedder {
   private static final int MIN_BACKLOG_COUNT = 4_096;
   private static final int MIN_GROWTH_COUNT = 256;
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MIN_DELAY_PASS_COUNT = 4;
   private static final int MIN_PENDING_LIMIT = 256;
 
   private final int capacity;
@@ -26,7 +27,10 @@ final class LoadShedder {
   private int overloadedWindowCount;
   private long lastOverloadNanos;
 
+  private long lastUpdateNanos;
+
   private long windowStartNanos;
+  private long longestPassNanos;
   private int windowStartPendingCount;
   private long admittedCount;
   private long refusedCount;
@@ -35,6 +39,7 @@ final class LoadShedder {
   LoadShedder(int capacity, long nowNanos) {
     this.capacity = capacity;
     this.pendingLimit = capacity;
+    this.lastUpdateNanos = nowNanos;
     this.windowStartNanos = nowNanos;
   }
 
@@ -56,6 +61,8 @@ final class LoadShedder {
 
   /** Sets the limit for the next window, if the current one has ended. */
   void updateLimit(long nowNanos) {
+    longestPassNanos = Math.max(longestPassNanos, nowNanos - lastUpdateNanos);
+    lastUpdateNanos = nowNanos;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos < WINDOW_NANOS) {
       return;
@@ -64,7 +71,11 @@ final class LoadShedder {
     if (isOverloaded(answeredCount)) {
       lastOverloadNanos = nowNanos;
       if (answeredCount > 0 && ++overloadedWindowCount >= MIN_OVERLOADED_WINDOW_COUNT) {
-        long limit = Math.max(MIN_PENDING_LIMIT, answeredCount * TARGET_DELAY_NANOS / elapsedNanos);
+        // A call takes several passes of the I/O thread. With a shorter delay than that, a
+        // saturated
+        // thread would lower the limit in every window.
+        long delayNanos = Math.max(TARGET_DELAY_NANOS, MIN_DELAY_PASS_COUNT * longestPassNanos);
+        long limit = Math.max(MIN_PENDING_LIMIT, answeredCount * delayNanos / elapsedNanos);
         pendingLimit = (int) Math.min(capacity, limit);
       }
     } else if (!isShedding() || nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
@@ -73,6 +84,7 @@ final class LoadShedder {
     }
     windowStartNanos = nowNanos;
     windowStartPendingCount = pendingCount;
+    longestPassNanos = 0;
     admittedCount = 0;
     refusedCount = 0;
   }

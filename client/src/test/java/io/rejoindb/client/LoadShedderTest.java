@@ -27,6 +27,17 @@ class LoadShedderTest {
   }
 
   @Test
+  void keepsTheThroughputWhenEachPassOfTheThreadIsSlow() {
+    int passMillis = 200;
+    int passCount = 50;
+    for (int pass = 0; pass < passCount; pass++) {
+      runPass(passMillis, 2 * passMillis * ANSWERS_PER_MILLI, passMillis * ANSWERS_PER_MILLI);
+    }
+
+    assertThat(answeredCount).isEqualTo((long) passCount * passMillis * ANSWERS_PER_MILLI);
+  }
+
+  @Test
   void stopsSheddingWhenTheOverloadEnds() {
     runLoad(4_000, () -> 2 * ANSWERS_PER_MILLI, ANSWERS_PER_MILLI);
     assertThat(shedder.isShedding()).isTrue();
@@ -61,17 +72,22 @@ class LoadShedderTest {
 
   private void runLoad(int durationMillis, IntSupplier callsPerMilli, int answersPerMilli) {
     for (int step = 0; step < durationMillis; step++) {
-      for (int remaining = callsPerMilli.getAsInt(); remaining > 0; remaining--) {
-        if (shedder.tryAdmit(pendingCount, false)) {
-          pendingCount++;
-        } else {
-          refusedCount++;
-        }
-      }
-      int answerCount = Math.min(pendingCount, answersPerMilli);
-      pendingCount -= answerCount;
-      answeredCount += answerCount;
-      shedder.updateLimit(TimeUnit.MILLISECONDS.toNanos(++nowMillis));
+      runPass(1, callsPerMilli.getAsInt(), answersPerMilli);
     }
+  }
+
+  private void runPass(int durationMillis, int callCount, int maxAnswerCount) {
+    for (int call = 0; call < callCount; call++) {
+      if (shedder.tryAdmit(pendingCount, false)) {
+        pendingCount++;
+      } else {
+        refusedCount++;
+      }
+    }
+    int answerCount = Math.min(pendingCount, maxAnswerCount);
+    pendingCount -= answerCount;
+    answeredCount += answerCount;
+    nowMillis += durationMillis;
+    shedder.updateLimit(TimeUnit.MILLISECONDS.toNanos(nowMillis));
   }
 }
