@@ -1,6 +1,7 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.HashSlots;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
   private static final long TICK_MILLIS = 10;
+  private static final int MAX_CALLS_PER_PASS = 1_024;
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final IoContext context;
@@ -29,7 +31,7 @@ final class Dispatcher {
   private boolean isTickScheduled;
 
   private final Object inboxLock = new Object();
-  private List<Call<?>> inbox = new ArrayList<>();
+  private final ArrayDeque<Call<?>> inbox = new ArrayDeque<>();
   private boolean isClosed;
 
   Dispatcher(IoContext context) {
@@ -68,23 +70,36 @@ final class Dispatcher {
     }
     Runnable failCalls =
         () -> {
+          routeInboxCalls(Integer.MAX_VALUE);
           awaitingTopology.visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
           routers.forEach(GroupRouter::close);
         };
     context.eventLoop().submit(failCalls).syncUninterruptibly();
   }
 
+  /** Unlike a submitted task, a scheduled one lets the event loop read replies first. */
   private void drainInbox() {
-    List<Call<?>> calls;
+    if (routeInboxCalls(MAX_CALLS_PER_PASS)) {
+      context.eventLoop().schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Routes up to {@code maxCallCount} calls, and returns whether it left some in the inbox. */
+  private boolean routeInboxCalls(int maxCallCount) {
+    List<Call<?>> calls = new ArrayList<>();
+    boolean hasMoreCalls;
     synchronized (inboxLock) {
-      calls = inbox;
-      inbox = new ArrayList<>();
+      while (calls.size() < maxCallCount && !inbox.isEmpty()) {
+        calls.add(inbox.remove());
+      }
+      hasMoreCalls = !inbox.isEmpty();
     }
     for (Call<?> call : calls) {
       trackDeadline(call);
       route(call);
     }
     scheduleTick();
+    return hasMoreCalls;
   }
 
   private void route(Call<?> call) {
