@@ -57,8 +57,8 @@ starts and compiles on the same machine. The generator's own lag had a p99 of 1.
 
 They reached the new leader on its core's loop, counted as heavy load at once, and then stopped reading
 until their backlog was answered, so that they could move to worker loops whose threads had yet to start.
-A follower can see that its group is hot from the growth of its log. `CommitRateMonitor` starts the worker
-loops above 1,000 entries a second, and new connections go straight there. By itself, alternately:
+A follower can see that its group is hot from the growth of its log. A change that is not merged yet starts
+the worker loops above 1,000 entries a second, so that new connections go straight there. By itself, alternately:
 
 | Hot rolling restart, ms | Without | With |
 | --- | --- | --- |

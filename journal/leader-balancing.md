@@ -34,3 +34,7 @@ The leader's status does not say whether a follower is warm. Instead of adding t
 requires the same term and membership at two checks that are at least the warm-up time apart. Every
 restart changes the membership, so this implies warm voters, and it also keeps the balancer out of a
 rolling restart.
+
+[Real processes](../docs/performance.md#spread-of-leaders) on loopback addresses ended even after every event, but
+made 17 moves for 12 groups after a cold restart on starved CPUs. That count includes transfers that timed out,
+and the logs were not kept: late gossip and needless elections are the suspects.

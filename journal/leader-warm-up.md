@@ -56,7 +56,7 @@ just before, at load average 90 and with the 5 ms pause goal of that time, colla
 
 What is left is that warm means C1. A new hot leader is slower for about two seconds, until C2 has
 compiled its request path and G1 has grown its heap. More rounds would make every start of every
-replica pay for that.
+replica pay for that. On an idle machine the effect later proved small: see [handover.md](handover.md).
 
 ## Everything together
 

@@ -32,4 +32,19 @@ the suspect is that one window without a refusal ended the shedding; it now ends
 one. The overload also answered more than the "top", because 1,024 outstanding requests did not saturate
 the group. The scenario now uses 4,096. [Performance](../docs/performance.md#restarts) has the result.
 
+## A collapse in the client
+
+With that, on 8 busy vCPUs and tmpfs, the offered load was 550,000 to 610,000 requests/s:
+
+| Version | Top | Answered in overload | Median answered read |
+| --- | --- | --- | --- |
+| As above | 305,000/s | 27,000/s | 5.3 s |
+| The limit allows for slow passes of the I/O thread | 275,000/s | 9,800/s | 5.2 s |
+| And the thread reads after every 1,024 submitted calls | 274,000/s | 127,000/s | 0.56 s |
+
+The first guess was that the limit spiralled down, as it does in a model when one pass takes longer than the
+100 ms target. But the second run collapsed without any shedding. The thread routed or refused whole inboxes
+of 65,536 calls, and read no replies in between. Left to try: refusing on the caller's thread while shedding,
+and without a stack trace; and a run in which the generator has its own cores.
+
 Stock clients get backpressure, and bound their own queues or not.
