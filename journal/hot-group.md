@@ -108,4 +108,4 @@ The comparison uses the best row.
 
 - The applier is one thread. Not tried: inserting from several threads, or writing table files without a skip list.
 - Several groups on one machine share its cores with their JVMs' compilers; see [the figures](../docs/performance.md#throughput).
-- Not tried: encoding an entry once for all followers, io_uring, leader leases.
+- Not tried: encoding an entry once for all followers, and io_uring.
