@@ -46,3 +46,20 @@ These were decided by argument before any code ran. No alternative was built or 
 A follower was to refuse its volume whenever a leader's entry conflicted with a committed one. But a
 follower can get a snapshot from a member that is in a later term, and then hear from the deposed
 leader. It now refuses only if the leader claims to have committed the conflicting entry too.
+
+## A recovery that excluded a current voter
+
+On real machines, two voters of five needed a 19 GB snapshot when power was lost. The up-to-date
+voter E started after the witness delay, so the group recovered without it. M then needed one of the
+two lagging voters, and E could not be admitted before M committed: 285 s without service.
+
+The leader now steps down once M has been uncommitted for the witness delay, if all of these hold:
+
+| Condition | What it prevents |
+| --- | --- |
+| A voter's seat has no live process, and a responsive process on a matching volume has stored M. | A loop: the next recovery gives that process the seat. Zombies and refused, empty or lagging volumes do not qualify. |
+| With such processes, M would have a quorum. | A second recovery that waits for the same snapshots. |
+| The current reports suffice for a recovery. | Replacing a slow commit by an unbounded wait for a member that has failed since. |
+
+Admitting E in an entry after the uncommitted M was not tried, since it would change rule 2; stepping
+down needs no new safety argument. The scenario `RESTART_CURRENT_VOTER_LATE` fails without the change.

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
@@ -18,6 +19,7 @@ import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership, won by an election or by a recovery. */
@@ -125,6 +127,49 @@ final class Leader {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the voters whose unprepared processes would complete a quorum for the recovery's
+   * membership, once it has been uncommitted for {@code witnessDelay}. They cannot be admitted
+   * before it commits, so only another recovery makes them count.
+   */
+  List<MemberName> listUnpreparedVoters() {
+    if (!isRecoveryUncommitted()
+        || !context.timers.isDue(startTime + context.timing.witnessDelay())) {
+      return List.of();
+    }
+    Membership membership = followers.getMembership();
+    // A witness is sent the membership only after a majority of the data seats holds it.
+    boolean wouldReachQuorum =
+        Quorum.isReached(
+            membership,
+            seat ->
+                seat.isPlaceholder()
+                    || hasUnpreparedProcess(seat)
+                    || (followers.isResponsive(seat)
+                        && (seat.isWitness()
+                            || followers.getMatchValue(seat) >= firstIndex.value())));
+    return wouldReachQuorum
+        ? membership.seats().stream().filter(this::hasUnpreparedProcess).map(Seat::name).toList()
+        : List.of();
+  }
+
+  /**
+   * Returns whether no live process holds the data voter's {@code seat}, while a responsive one on
+   * a matching volume has stored the recovery's membership.
+   */
+  private boolean hasUnpreparedProcess(Seat seat) {
+    return seat.isVoter()
+        && !seat.isWitness()
+        && !seat.isPlaceholder()
+        && !followers.isAlive(seat)
+        && followers.getAll().stream()
+            .anyMatch(progress ->
+                progress.getPeer().name().equals(seat.name())
+                    && progress.isResponsive()
+                    && seat.isMatchedBy(progress.getReport().generations())
+                    && progress.getMatchIndex().isAtLeast(firstIndex));
   }
 
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */

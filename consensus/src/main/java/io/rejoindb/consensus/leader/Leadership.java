@@ -24,6 +24,7 @@ import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the {@link Leader} while there is one, and the sessions in which it serves clients. */
@@ -162,6 +163,18 @@ public final class Leadership {
     updateSession();
     if (leader != null && !leader.review()) {
       stepDown("no quorum answers");
+    }
+  }
+
+  /**
+   * Steps down if another recovery would commit without the voters that delay this term's.
+   *
+   * @param canRecover whether the current reports suffice for another recovery
+   */
+  public void abandonStalledRecovery(BooleanSupplier canRecover) {
+    List<MemberName> unpreparedVoters = leader == null ? List.of() : leader.listUnpreparedVoters();
+    if (!unpreparedVoters.isEmpty() && canRecover.getAsBoolean()) {
+      stepDown("the recovery has not committed, and is repeated to include " + unpreparedVoters);
     }
   }
 

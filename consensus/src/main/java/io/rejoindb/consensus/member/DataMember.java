@@ -93,6 +93,7 @@ public final class DataMember implements MemberBehavior {
     campaign.review();
     coordinator.review();
     leadership.review();
+    leadership.abandonStalledRecovery(coordinator::canRecover);
     applier.flush();
   }
 

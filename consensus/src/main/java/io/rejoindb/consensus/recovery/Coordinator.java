@@ -84,6 +84,12 @@ public final class Coordinator {
     return obstacle;
   }
 
+  /** Returns whether the current reports would suffice for a recovery after the witness delay. */
+  public boolean canRecover() {
+    Evidence evidence = gatherEvidence();
+    return evidence != null && RecoveryConditions.findObstacle(evidence, true) == null;
+  }
+
   public RequestResult forceRecover() {
     Evidence evidence = gatherEvidence();
     return evidence == null

@@ -46,6 +46,7 @@ public enum Scenario {
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
   LOSE_MEMBER_BESIDE_PLACEHOLDER(5, 1, WitnessScenarios::loseMemberBesidePlaceholder),
   WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER(3, 1, WitnessScenarios::wipeWitnessAndVoterBesideLearner),
+  RESTART_CURRENT_VOTER_LATE(5, 1, WitnessScenarios::restartCurrentVoterLate),
   LOSE_WITNESS_IN_POWER_CUT(5, 1, WitnessScenarios::loseWitnessInPowerCut),
   CUT_OFF_WITNESS_WITH_ZOMBIE(3, 1, WitnessScenarios::cutOffWitnessWithZombie),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);

@@ -3,12 +3,15 @@ package io.rejoindb.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Traces of rule 7: when a witness lets a recovery go without a member, and when it must not. */
 final class WitnessScenarios {
@@ -43,6 +46,45 @@ final class WitnessScenarios {
     script.restart("AC");
     script.startEmpty("BW");
     script.requireWrite();
+  }
+
+  /**
+   * A and D need a snapshot that never arrives, and the group recovers without E, so M cannot
+   * commit. E on an empty volume must not restart the recovery; E on its own volume must, once.
+   */
+  static void restartCurrentVoterLate(Script script) {
+    script.transferLeadership("B");
+    Set<MemberName> snapshotRecipients = new HashSet<>();
+    script.dropMessages((_, recipient, message) ->
+        switch (message) {
+          case Message.Append append ->
+              "AD".contains(recipient.name().value()) && !append.entries().isEmpty();
+          case Message.SnapshotOffer _ -> {
+            snapshotRecipients.add(recipient.name());
+            yield true;
+          }
+          default -> false;
+        });
+    for (int i = 0; i < 10 && snapshotRecipients.size() < 2; i++) {
+      script.requireCompaction();
+    }
+    script.check("A and D need a snapshot", snapshotRecipients.size() == 2);
+    script.cutPower("ABCDEW");
+    var intactVolume = script.copyVolumes("E");
+    script.restart("ABCDW");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_USED_WITNESS);
+    long stepDownCount = script.countEvents(ReplicaEvent.Kind.STEPPED_DOWN);
+    script.startEmpty("E");
+    script.requireRefusal();
+    script.check(
+        "the leader does not step down for an empty volume",
+        script.countEvents(ReplicaEvent.Kind.STEPPED_DOWN) == stepDownCount);
+    script.cutPower("E");
+    script.startOn(intactVolume);
+    script.requireWrite();
+    script.check(
+        "the leader steps down once",
+        script.countEvents(ReplicaEvent.Kind.STEPPED_DOWN) == stepDownCount + 1);
   }
 
   /** D and E are absent, so the witness is one of only four voters. After a cut it is needed. */
