@@ -13,7 +13,7 @@ from pathlib import Path
 
 HTTP_PORT_OFFSET = 2
 PROBE_INTERVAL_SECONDS = 0.1
-PROBE_TIMEOUT_SECONDS = 300
+PROBE_TIMEOUT_SECONDS = 600
 # No proxy from the environment may stand between a machine and a probe.
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 

@@ -30,6 +30,9 @@ public record Placement(
     List<GroupId> machineRiskGroups,
     List<GroupId> zoneRiskGroups) {
 
+  /** A witness of this many groups uses about as much CPU and network as one replica. */
+  private static final int WITNESS_GROUPS_PER_REPLICA = 15;
+
   /** A host and its failure domain. */
   public record Machine(String host, String zone) {}
 
@@ -56,7 +59,8 @@ public record Placement(
   public static Placement compute(ClusterLayout layout, List<Machine> machines, int basePort) {
     Assigner assigner = new Assigner(machines, basePort);
     for (MemberName witness : layout.getAllWitnesses()) {
-      assigner.assign(witness, layout.getAllWitnesses());
+      int weight = Math.ceilDiv(layout.getGroupsOf(witness).size(), WITNESS_GROUPS_PER_REPLICA);
+      assigner.assign(witness, weight, layout.getAllWitnesses());
     }
     List<GroupId> machineRiskGroups = new ArrayList<>();
     List<GroupId> zoneRiskGroups = new ArrayList<>();
@@ -64,7 +68,7 @@ public record Placement(
     for (GroupId group : layout.getGroups()) {
       List<MemberName> names = new ArrayList<>(layout.getMembers(group));
       names.addAll(layout.getWitnesses(group));
-      layout.getMembers(group).forEach(member -> assigner.assign(member, names));
+      layout.getMembers(group).forEach(member -> assigner.assign(member, 1, names));
       if (Collections.max(assigner.countBy(Machine::host, names).values()) > toleratedCount) {
         machineRiskGroups.add(group);
       }
@@ -89,6 +93,7 @@ public record Placement(
     private final Map<MemberName, Address> addresses = new LinkedHashMap<>();
     private final Map<MemberName, Machine> machineByName = new HashMap<>();
     private final Map<Machine, Integer> processCounts = new HashMap<>();
+    private final Map<Machine, Integer> weights = new HashMap<>();
 
     Assigner(List<Machine> machines, int basePort) {
       this.machines = machines;
@@ -96,7 +101,7 @@ public record Placement(
     }
 
     /** Picks the machine, then the zone, with the fewest of {@code peers}, then the least used. */
-    void assign(MemberName name, List<MemberName> peers) {
+    void assign(MemberName name, int weight, List<MemberName> peers) {
       Map<String, Long> peersByHost = countBy(Machine::host, peers);
       Map<String, Long> peersByZone = countBy(Machine::zone, peers);
       Machine machine =
@@ -105,7 +110,8 @@ public record Placement(
               Comparator.comparingLong(
                       (Machine candidate) -> peersByHost.getOrDefault(candidate.host(), 0L))
                   .thenComparingLong(candidate -> peersByZone.getOrDefault(candidate.zone(), 0L))
-                  .thenComparingInt(candidate -> processCounts.getOrDefault(candidate, 0)));
+                  .thenComparingInt(candidate -> weights.getOrDefault(candidate, 0)));
+      weights.merge(machine, weight, Integer::sum);
       int port =
           basePort + (processCounts.merge(machine, 1, Integer::sum) - 1) * Ports.PORTS_PER_PROCESS;
       if (basePort < 1 || port > Ports.MAX_BASE_PORT) {
