@@ -115,7 +115,8 @@ final class Dispatcher {
     if (routers.isEmpty()) {
       for (GroupLayout group : groups) {
         GroupRouter router =
-            new GroupRouter(context, routers.size(), group, topologyLoader, probeDelay);
+            new GroupRouter(
+                context, routers.size(), groups.size(), group, topologyLoader, probeDelay);
         routers.add(router);
         Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);
       }

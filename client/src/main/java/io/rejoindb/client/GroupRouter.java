@@ -21,7 +21,11 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Enough for the old and new addresses of seven members. */
   private static final int MAX_MEMBER_ADDRESSES = 16;
 
-  private static final long WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Limits an I/O thread to 200 watermark requests a second, however many groups it uses. */
+  private static final long WATERMARK_INTERVAL_NANOS_PER_GROUP = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
@@ -29,6 +33,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private final IoContext context;
   private final int groupId;
+  private final long watermarkIntervalNanos;
   private final GroupLayout layout;
   private final TopologyLoader topologyLoader;
   private final ProbeDelay probeDelay;
@@ -50,11 +55,14 @@ final class GroupRouter implements LeaderSearch.Listener {
   GroupRouter(
       IoContext context,
       int groupId,
+      int groupCount,
       GroupLayout layout,
       TopologyLoader topologyLoader,
       ProbeDelay probeDelay) {
     this.context = context;
     this.groupId = groupId;
+    this.watermarkIntervalNanos =
+        Math.max(MIN_WATERMARK_INTERVAL_NANOS, groupCount * WATERMARK_INTERVAL_NANOS_PER_GROUP);
     this.layout = layout;
     this.topologyLoader = topologyLoader;
     this.probeDelay = probeDelay;
@@ -245,7 +253,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private void refreshWatermarkIfDue(long nowNanos) {
     if (isWatermarkStale && nowNanos - nextWatermarkNanos >= 0) {
       isWatermarkStale = false;
-      nextWatermarkNanos = nowNanos + WATERMARK_INTERVAL_NANOS;
+      nextWatermarkNanos = nowNanos + watermarkIntervalNanos;
       connections.sendIfConnected(
           Request.createInternal(
               ClusterIdentity.WATERMARK_REQUEST, context.identity()::recordWatermark));
