@@ -36,6 +36,7 @@ final class ConnectionLoops {
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   private volatile boolean isLoadHeavy;
+  private volatile boolean isGroupHot;
   private long windowStartNanos = System.nanoTime();
   private long windowStartWork;
 
@@ -54,7 +55,17 @@ final class ConnectionLoops {
 
   /** Returns the loop on which the connection with {@code connectionId} should be now. */
   ConnectionLoop chooseLoop(long connectionId) {
-    return isLoadHeavy ? workerLoops.get((int) (connectionId % workerLoops.size())) : coreLoop;
+    return isLoadHeavy || isGroupHot
+        ? workerLoops.get((int) (connectionId % workerLoops.size()))
+        : coreLoop;
+  }
+
+  /** Uses the worker loops whatever this process's own load is, and starts them ahead of need. */
+  void setGroupHot(boolean isHot) {
+    isGroupHot = isHot && !workerLoops.isEmpty();
+    if (isHot) {
+      workerLoops.forEach(loop -> loop.getEventLoop().execute(() -> loop.addWork(1)));
+    }
   }
 
   /** Counts commands that {@code loop} has decoded, or for a backlog on a cold JVM, their time. */

@@ -123,6 +123,8 @@ public final class Frontend {
       if (binding.isSuccess()) {
         listener = binding.channel();
         scheduleEviction(binding.channel());
+        var sampling = new CommitRateMonitor(loops).start(context.replica());
+        binding.channel().closeFuture().addListener(_ -> sampling.cancel(false));
       }
     });
   }
