@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,15 +38,19 @@ class PlacementTest {
 
   @Test
   void balancesMachinesAndNeverReusesAPort() {
-    Collection<Address> addresses =
-        Placement.compute(LAYOUT, createMachines(600, 3), 7000).addresses().values();
+    Map<MemberName, Address> addresses =
+        Placement.compute(LAYOUT, createMachines(600, 3), 7000).addresses();
+    Map<String, Long> processCounts =
+        new HashMap<>(
+            addresses.values().stream()
+                .collect(Collectors.groupingBy(Address::host, Collectors.counting())));
 
-    assertThat(addresses).hasSize(2_008).doesNotHaveDuplicates();
-    assertThat(
-            addresses.stream()
-                .collect(Collectors.groupingBy(Address::host, Collectors.counting()))
-                .values())
-        .hasSize(600)
+    assertThat(addresses.values()).hasSize(2_008).doesNotHaveDuplicates();
+    assertThat(processCounts).hasSize(600);
+    for (MemberName witness : LAYOUT.getAllWitnesses()) {
+      assertThat(processCounts.remove(addresses.get(witness).host())).isOne();
+    }
+    assertThat(processCounts.values())
         .allSatisfy(processCount -> assertThat(processCount).isBetween(3L, 4L));
   }
 
