@@ -11,7 +11,6 @@ import io.rejoindb.testbed.report.Statistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +52,12 @@ final class MergeCommand implements Callable<Integer> {
 
   private Measurements mergeFiles() throws IOException {
     try {
-      List<Measurements> runs = new ArrayList<>();
-      for (Path file : files) {
-        runs.add(MeasurementFile.read(file));
+      // One file at a time: the histograms of 400 groups take tens of megabytes.
+      Measurements merged = MeasurementFile.read(files.getFirst());
+      for (Path file : files.subList(1, files.size())) {
+        merged = Measurements.merge(List.of(merged, MeasurementFile.read(file)));
       }
-      return Measurements.merge(runs);
+      return merged;
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
     }

@@ -56,10 +56,6 @@ public final class ServerProcess {
     return volume;
   }
 
-  public Path getLogFile() {
-    return logFile;
-  }
-
   public ProcessHandle getHandle() {
     return process.toHandle();
   }
