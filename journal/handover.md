@@ -57,13 +57,16 @@ starts and compiles on the same machine. The generator's own lag had a p99 of 1.
 
 They reached the new leader on its core's loop, counted as heavy load at once, and then stopped reading
 until their backlog was answered, so that they could move to worker loops whose threads had yet to start.
-A follower can see that its group is hot from the growth of its log. A change that is not merged yet starts
-the worker loops above 1,000 entries a second, so that new connections go straight there. By itself, alternately:
+A follower can see that its group is hot from the growth of its log. Above 1,000 entries a second it now starts
+the worker loops, so that new connections go straight there. This change by itself, alternately:
 
 | Hot rolling restart, ms | Without | With |
 | --- | --- | --- |
 | Write p99 | 12.2, 9.5, 9.0 | 8.3, 8.4, 7.2 |
 | Maximum | 59, 67, 55 | 36, 42, 27 |
+
+Three later runs with the change had a write p99 of 7.7, 8.8 and 8.9 ms and a maximum of 27, 79 and 40 ms, so the
+p99 target of 8 ms was met in two runs of six.
 
 The guess had been that a new hot leader is slow until C2 has compiled it. From 50 ms after the election
 on, its median write took 2 to 4 ms, as before the handover.
