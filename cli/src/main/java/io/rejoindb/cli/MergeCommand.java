@@ -55,7 +55,7 @@ final class MergeCommand implements Callable<Integer> {
       // One file at a time: the histograms of 400 groups take tens of megabytes.
       Measurements merged = MeasurementFile.read(files.getFirst());
       for (Path file : files.subList(1, files.size())) {
-        merged = Measurements.merge(List.of(merged, MeasurementFile.read(file)));
+        merged = merged.merge(MeasurementFile.read(file));
       }
       return merged;
     } catch (IllegalArgumentException e) {

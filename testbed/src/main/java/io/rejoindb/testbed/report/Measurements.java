@@ -33,34 +33,32 @@ public final class Measurements {
   }
 
   /**
-   * Adds the measurements of several generators, aligned by their clocks. A group's stall is the
-   * longest that any one generator saw, which is never shorter than the group's own.
+   * Returns the sum of this run and {@code other}, aligned by their clocks. A group's stall is the
+   * longer of the two, which is never shorter than the group's own.
    *
    * @throws IllegalArgumentException if the runs differ in their groups or series intervals, or do
-   *     not all overlap in time
+   *     not overlap in time
    */
-  public static Measurements merge(List<Measurements> runs) {
-    Measurements first = runs.getFirst();
-    long startNanos = runs.stream().mapToLong(run -> run.startNanos).min().orElseThrow();
-    long firstEndNanos = runs.stream().mapToLong(Measurements::getEndNanos).min().orElseThrow();
-    var samples = new Samples();
-    for (Measurements run : runs) {
-      if (run.groupCount != first.groupCount || run.intervalNanos != first.intervalNanos) {
-        throw new IllegalArgumentException("the runs differ in their group count or duration");
-      }
-      if (run.startNanos > firstEndNanos) {
-        throw new IllegalArgumentException("one run ended before another started");
-      }
-      samples.add(run.samples, Math.toIntExact((run.startNanos - startNanos) / run.intervalNanos));
+  public Measurements merge(Measurements other) {
+    if (other.groupCount != groupCount || other.intervalNanos != intervalNanos) {
+      throw new IllegalArgumentException("the runs differ in their group count or duration");
+    }
+    if (other.startNanos > getEndNanos() || startNanos > other.getEndNanos()) {
+      throw new IllegalArgumentException("one run ended before another started");
+    }
+    long firstStartNanos = Math.min(startNanos, other.startNanos);
+    var merged = new Samples();
+    for (Measurements run : List.of(this, other)) {
+      merged.add(run.samples, Math.toIntExact((run.startNanos - firstStartNanos) / intervalNanos));
     }
     return new Measurements(
-        first.groupCount,
-        first.intervalNanos,
-        startNanos,
-        runs.stream().mapToLong(Measurements::getEndNanos).max().orElseThrow() - startNanos,
-        runs.stream().mapToLong(run -> run.writeCount).sum(),
-        runs.stream().mapToLong(run -> run.readCount).sum(),
-        samples);
+        groupCount,
+        intervalNanos,
+        firstStartNanos,
+        Math.max(getEndNanos(), other.getEndNanos()) - firstStartNanos,
+        writeCount + other.writeCount,
+        readCount + other.readCount,
+        merged);
   }
 
   /** Returns the statistics of this run as a whole, without phases or events. */

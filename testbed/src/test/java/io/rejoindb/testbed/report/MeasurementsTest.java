@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,8 +22,7 @@ class MeasurementsTest {
   @Test
   void computesPercentilesOverAllGenerators() {
     Statistics merged =
-        Measurements.merge(List.of(recordRun(2, 0, 995, 1), recordRun(2, 2_000, 5, 80)))
-            .computeStatistics();
+        recordRun(2, 0, 995, 1).merge(recordRun(2, 2_000, 5, 80)).computeStatistics();
 
     PhaseSummary.Group group = merged.total().groups().getFirst();
     assertThat(group.writes().answeredCount()).isEqualTo(1_000);
@@ -42,10 +40,10 @@ class MeasurementsTest {
     Measurements run = recordRun(2, 0, 1, 1);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Measurements.merge(List.of(run, recordRun(3, 0, 1, 1))))
+        .isThrownBy(() -> run.merge(recordRun(3, 0, 1, 1)))
         .withMessageContaining("group count");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Measurements.merge(List.of(run, recordRun(2, 60_000, 1, 1))))
+        .isThrownBy(() -> run.merge(recordRun(2, 60_000, 1, 1)))
         .withMessageContaining("ended before");
   }
 
