@@ -15,6 +15,7 @@ COMMANDS = {
     "save-volumes": events.save_volumes,
     "rolling-restart": events.restart_in_rounds,
     "rejoin-empty": events.rejoin_empty,
+    "pause": events.pause_processes,
     "kill": events.kill_processes,
     "load-data": data.load_data,
     "check-data": data.check_data,
@@ -48,7 +49,7 @@ def parse_options():
     add("--killed-share", type=float, default=0, help="rolling-restart: of processes that get SIGKILL")
     add("--round-interval", type=float, default=45, help="rolling-restart: seconds for each member of a group")
     add("--data-mib", type=int, default=0, help="load-data, check-data: the size of each group's data")
-    add("--duration", type=float, default=20, help="usage: seconds to measure for")
+    add("--duration", type=float, default=20, help="pause, usage: seconds to pause or measure for")
     return parser.parse_args()
 
 

@@ -89,5 +89,13 @@ def wait_until_rejoined(machine, name):
     machine.log_action(f"ready {name} {time.monotonic() - start_time:.2f}")
 
 
+def pause_processes(machine, options):
+    """Silences this machine's processes without closing their connections."""
+    sleep_until(options.at)
+    with machine.pause_processes(machine.list_names()):
+        machine.log_action("pause")
+        sleep_until(options.at + options.duration)
+
+
 def kill_processes(machine, _options):
     run_for_each(machine.list_names(), lambda name: machine.stop_process(name, signal.SIGKILL))

@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 HTTP_PORT_OFFSET = 2
@@ -95,17 +96,24 @@ class Machine:
             select.select([descriptor], [], [])
             os.close(descriptor)
 
+    @contextmanager
+    def pause_processes(self, names):
+        process_ids = list(filter(None, map(self.find_process_id, names)))
+        try:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            yield
+        finally:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)
+
     def save_volume(self, name):
         """Takes a crash-consistent copy, for a later rollback. The process pauses meanwhile."""
-        process_id = self.find_process_id(name)
-        if process_id is not None:
+        if self.find_process_id(name) is not None:
             shutil.rmtree(self.get_saved_volume(name), ignore_errors=True)
-            os.kill(process_id, signal.SIGSTOP)
-            try:
+            with self.pause_processes([name]):
                 time.sleep(0.1)  # SIGSTOP is asynchronous.
                 shutil.copytree(self.volume_directory / name, self.get_saved_volume(name))
-            finally:
-                os.kill(process_id, signal.SIGCONT)
 
     def get_saved_volume(self, name):
         return self.state_directory / f"{name}.saved"
