@@ -119,7 +119,7 @@ public final class FakeCluster implements ProcessGateway {
     FakeProcess leader = processesByGroup.get(group).get(leaders.get(group));
     Seat seat =
         leader.membership.findSeat(name).admit(role, member.generations.getLast(), member.address);
-    Membership membership = leader.membership.withSeat(seat);
+    Membership membership = leader.membership.replaceSeat(name, seat);
     getProcesses(group).forEach(process -> process.membership = membership);
     member.history = leader.history;
     member.proven = role == Role.VOTER;

@@ -66,7 +66,7 @@ final class TrafficOptions {
   int keysPerGroup = LoadOptions.DEFAULT_KEYS_PER_GROUP;
 
   @Option(names = "--only-group", paramLabel = "ID", description = "Use only this group's keys.")
-  @Nullable Integer onlyGroup;
+  @Nullable GroupId onlyGroup;
 
   @Option(
       names = "--key-space",
@@ -96,7 +96,7 @@ final class TrafficOptions {
         .distribution(requireNonNullElse(distribution, scenario.getDefaultDistribution()))
         .zipfExponent(zipfExponent)
         .keysPerGroup(keysPerGroup)
-        .onlyGroup(onlyGroup == null ? null : new GroupId(onlyGroup))
+        .onlyGroup(onlyGroup)
         .keySpace(keySpace)
         .valueSizes(
             valueSize == null

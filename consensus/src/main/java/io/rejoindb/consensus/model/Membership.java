@@ -46,10 +46,6 @@ public record Membership(List<Seat> seats) {
         seats.stream().map(seat -> seat.name().equals(name) ? replacement : seat).toList());
   }
 
-  public Membership withSeat(Seat replacement) {
-    return replaceSeat(replacement.name(), replacement);
-  }
-
   @Override
   public String toString() {
     return seats.toString();
