@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.testbed.report.LatencyPlot;
 import io.rejoindb.testbed.report.LoadReport;
-import io.rejoindb.testbed.report.MeasurementFile;
+import io.rejoindb.testbed.report.MeasurementMerger;
 import io.rejoindb.testbed.report.Measurements;
 import io.rejoindb.testbed.report.Statistics;
 import java.io.IOException;
@@ -52,12 +52,7 @@ final class MergeCommand implements Callable<Integer> {
 
   private Measurements mergeFiles() throws IOException {
     try {
-      // One file at a time: the histograms of 400 groups take tens of megabytes.
-      Measurements merged = MeasurementFile.read(files.getFirst());
-      for (Path file : files.subList(1, files.size())) {
-        merged = merged.merge(MeasurementFile.read(file));
-      }
-      return merged;
+      return MeasurementMerger.mergeFiles(files);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
     }

@@ -22,6 +22,9 @@ public final class MeasurementFile {
 
   private static final int VERSION = 1;
 
+  /** The size of all fields before the samples. */
+  private static final int HEADER_BYTE_COUNT = 6 * Long.BYTES + 2 * Integer.BYTES;
+
   private MeasurementFile() {}
 
   public static void write(Path file, Measurements run) throws IOException {
@@ -41,11 +44,24 @@ public final class MeasurementFile {
   }
 
   /** Throws {@link IllegalArgumentException} if {@code file} is damaged or of another format. */
-  public static Measurements read(Path file) throws IOException {
+  static Measurements read(Path file) throws IOException {
+    return readRun(file, true);
+  }
+
+  /** Returns the run in {@code file} without its samples, and does not verify the checksum. */
+  static Measurements readHeader(Path file) throws IOException {
+    return readRun(file, false);
+  }
+
+  private static Measurements readRun(Path file, boolean includesSamples) throws IOException {
     try (var stored = Files.newInputStream(file);
         var decompressed = new GZIPInputStream(stored)) {
       // Reading to the end verifies the checksum before anything is parsed.
-      var input = new DataInputStream(new ByteArrayInputStream(decompressed.readAllBytes()));
+      byte[] content =
+          includesSamples
+              ? decompressed.readAllBytes()
+              : decompressed.readNBytes(HEADER_BYTE_COUNT);
+      var input = new DataInputStream(new ByteArrayInputStream(content));
       if (input.readLong() != MAGIC || input.readInt() != VERSION) {
         throw new IllegalArgumentException(
             file + " is not a measurement file of format version " + VERSION);
@@ -57,7 +73,7 @@ public final class MeasurementFile {
           input.readLong(),
           input.readLong(),
           input.readLong(),
-          readSamples(input));
+          includesSamples ? readSamples(input) : new Samples());
     } catch (ZipException | EOFException e) {
       throw new IllegalArgumentException(file + " is not a complete measurement file", e);
     }

@@ -32,35 +32,6 @@ public final class Measurements {
     this.samples = samples;
   }
 
-  /**
-   * Returns the sum of this run and {@code other}, aligned by their clocks. A group's stall is the
-   * longer of the two, which is never shorter than the group's own.
-   *
-   * @throws IllegalArgumentException if the runs differ in their groups or series intervals, or do
-   *     not overlap in time
-   */
-  public Measurements merge(Measurements other) {
-    if (other.groupCount != groupCount || other.intervalNanos != intervalNanos) {
-      throw new IllegalArgumentException("the runs differ in their group count or duration");
-    }
-    if (other.startNanos > getEndNanos() || startNanos > other.getEndNanos()) {
-      throw new IllegalArgumentException("one run ended before another started");
-    }
-    long firstStartNanos = Math.min(startNanos, other.startNanos);
-    var merged = new Samples();
-    for (Measurements run : List.of(this, other)) {
-      merged.add(run.samples, Math.toIntExact((run.startNanos - firstStartNanos) / intervalNanos));
-    }
-    return new Measurements(
-        groupCount,
-        intervalNanos,
-        firstStartNanos,
-        Math.max(getEndNanos(), other.getEndNanos()) - firstStartNanos,
-        writeCount + other.writeCount,
-        readCount + other.readCount,
-        merged);
-  }
-
   /** Returns the statistics of this run as a whole, without phases or events. */
   public Statistics computeStatistics() {
     return computeStatistics(List.of(), List.of());
@@ -78,7 +49,7 @@ public final class Measurements {
     return new Statistics(PhaseSummary.create("total", this), phases, series, events, this);
   }
 
-  private long getEndNanos() {
+  long getEndNanos() {
     return startNanos + durationNanos;
   }
 }

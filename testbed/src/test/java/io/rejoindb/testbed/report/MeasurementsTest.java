@@ -10,9 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MeasurementsTest {
   private static final long MILLIS = 1_000_000;
@@ -20,9 +24,8 @@ class MeasurementsTest {
   @TempDir Path directory;
 
   @Test
-  void computesPercentilesOverAllGenerators() {
-    Statistics merged =
-        recordRun(2, 0, 995, 1).merge(recordRun(2, 2_000, 5, 80)).computeStatistics();
+  void computesPercentilesOverAllGenerators() throws IOException {
+    Statistics merged = mergeRuns(recordRun(2, 0, 995, 1), recordRun(2, 2_000, 5, 80));
 
     PhaseSummary.Group group = merged.total().groups().getFirst();
     assertThat(group.writes().answeredCount()).isEqualTo(1_000);
@@ -40,10 +43,32 @@ class MeasurementsTest {
     Measurements run = recordRun(2, 0, 1, 1);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> run.merge(recordRun(3, 0, 1, 1)))
+        .isThrownBy(() -> mergeRuns(run, recordRun(3, 0, 1, 1)))
         .withMessageContaining("group count");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> run.merge(recordRun(2, 60_000, 1, 1)))
+        .isThrownBy(() -> mergeRuns(run, recordRun(2, 60_000, 1, 1)))
+        .withMessageContaining("ended before");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 900, 1800", "1800, 900, 0", "900, 1800, 0", "1800, 0, 900"})
+  void alignsEachSeriesToTheNearestIntervalInAnyOrder(long first, long second, long third)
+      throws IOException {
+    Statistics merged =
+        mergeRuns(recordRun(2, first, 1, 1), recordRun(2, second, 1, 1), recordRun(2, third, 1, 1));
+
+    assertThat(merged.series())
+        .extracting(interval -> interval.writes().answeredCount())
+        .containsExactly(1L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8000, 16000", "16000, 8000, 0", "8000, 0, 16000", "0, 16000, 8000"})
+  void refusesDisjointRunsThatBothOverlapAThirdInAnyOrder(long first, long second, long third) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            mergeRuns(
+                recordRun(2, first, 1, 1), recordRun(2, second, 1, 1), recordRun(2, third, 1, 1)))
         .withMessageContaining("ended before");
   }
 
@@ -69,6 +94,15 @@ class MeasurementsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> MeasurementFile.read(file))
         .withMessageContaining("not a complete measurement file");
+  }
+
+  private Statistics mergeRuns(Measurements... runs) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Measurements run : runs) {
+      files.add(directory.resolve("run-" + files.size()));
+      MeasurementFile.write(files.getLast(), run);
+    }
+    return MeasurementMerger.mergeFiles(files).computeStatistics();
   }
 
   /** Returns 10 s with consecutive writes to group 0, and one failed read of group 1. */
