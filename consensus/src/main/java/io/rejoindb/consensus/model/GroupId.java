@@ -8,6 +8,14 @@ public record GroupId(int value) implements Comparable<GroupId> {
     }
   }
 
+  /**
+   * Returns the index of the data seat that has {@code rank} in this group's order of preferred
+   * leaders. The order differs by group, so that leaders spread.
+   */
+  public int getSeatIndex(int rank, int dataSeatCount) {
+    return (value + rank) % dataSeatCount;
+  }
+
   @Override
   public int compareTo(GroupId other) {
     return Integer.compare(value, other.value);

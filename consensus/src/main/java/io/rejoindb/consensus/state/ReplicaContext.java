@@ -172,11 +172,12 @@ public final class ReplicaContext {
     return minimum + ports.random().nextLong(minimum);
   }
 
-  /** Returns an order of preference among seats that differs by group, so that leaders spread. */
+  /** Returns the rank of {@code seat}: the inverse of {@code GroupId.getSeatIndex}. */
   public int getRank(Membership membership, Seat seat) {
     int dataSeatCount = membership.countSeats(candidate -> !candidate.isWitness());
     return Math.floorMod(
-        membership.seats().indexOf(seat) - identity.group().value(), dataSeatCount);
+        membership.seats().indexOf(seat) - identity.group().getSeatIndex(0, dataSeatCount),
+        dataSeatCount);
   }
 
   public void stop(StopReason reason, String detail) {

@@ -1,35 +1,92 @@
 package io.rejoindb.server.balance;
 
-import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.server.gossip.MemberAddress;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether one leader moves. A machine is the host of an advertised address. */
+/**
+ * Decides whether and when one leader moves. It has no clock or thread of its own.
+ *
+ * <p>A leader is <em>misplaced</em> if a candidate's machine has at least two leaders fewer than
+ * its own. Once that has lasted for a warm-up time within one term and membership, every voter has
+ * run for that long, and the leader makes its move of the {@link LeaderSpread} plan. The plan may
+ * count on dead machines, so a leader that stays misplaced later moves without it.
+ */
 final class BalancePolicy {
-  private BalancePolicy() {}
+  private static final long MIN_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_CHECKS_PER_SETTLING_TIME = 5;
+  private static final int MAX_BACKOFF_EXPONENT = 4;
 
-  /**
-   * Returns the candidate on the machine with the fewest leaders, if that machine has at least two
-   * fewer than {@code self}'s. Each such move lowers the sum of the squared counts, so moves end.
-   *
-   * @param leaders the leader of each group, including {@code self}
-   */
-  static Optional<MemberName> chooseTarget(
-      MemberAddress self, List<MemberAddress> candidates, List<MemberAddress> leaders) {
-    Map<String, Integer> leaderCounts = new HashMap<>();
-    leaders.forEach(leader -> leaderCounts.merge(leader.address().host(), 1, Integer::sum));
-    int ownCount = countLeaders(leaderCounts, self);
-    return candidates.stream()
-        .min(Comparator.comparingInt(candidate -> countLeaders(leaderCounts, candidate)))
-        .filter(candidate -> ownCount - countLeaders(leaderCounts, candidate) >= 2)
-        .map(MemberAddress::name);
+  /** The share of the difference between two machines that unplanned moves carry per check. */
+  private static final double DAMPING_FACTOR = 0.25;
+
+  /** A period in which no member of the group has been elected or has rejoined. */
+  record Tenure(Term term, LogIndex membershipIndex) {}
+
+  /** What a serving leader knows about its group; {@code candidates} are able to take over. */
+  record LeaderState(Tenure tenure, List<MemberAddress> candidates, boolean isShortOfCpu) {}
+
+  private final GroupId group;
+  private final MemberAddress self;
+  private final long settlingNanos;
+  private final RandomGenerator random;
+
+  /** The tenure at the previous check, or null if the leader was not misplaced then. */
+  private @Nullable Tenure misplacedTenure;
+
+  private long waitStartNanos;
+  private int attemptCount;
+
+  BalancePolicy(GroupId group, MemberAddress self, long warmUpNanos, RandomGenerator random) {
+    this.group = group;
+    this.self = self;
+    this.settlingNanos = Math.max(MIN_SETTLING_NANOS, warmUpNanos);
+    this.random = random;
   }
 
-  private static int countLeaders(Map<String, Integer> leaderCounts, MemberAddress member) {
-    return leaderCounts.getOrDefault(member.address().host(), 0);
+  /** Returns the nanoseconds until the next check. They are random, which spreads moves in time. */
+  long drawCheckInterval() {
+    long minimum = settlingNanos / MAX_CHECKS_PER_SETTLING_TIME;
+    return random.nextLong(minimum, 2 * minimum);
+  }
+
+  /** Runs one check, and returns the member to hand over to now. */
+  Optional<MemberAddress> chooseTarget(LeaderState state, LeaderSpread spread, long nowNanos) {
+    MemberAddress leastLoaded =
+        state.candidates().stream().min(Comparator.comparingInt(spread::countLeaders)).orElse(self);
+    int difference = spread.countLeaders(self) - spread.countLeaders(leastLoaded);
+    if (difference < 2) {
+      misplacedTenure = null;
+      return Optional.empty();
+    }
+    if (!state.tenure().equals(misplacedTenure)) {
+      misplacedTenure = state.tenure();
+      waitStartNanos = nowNanos;
+      attemptCount = 0;
+    }
+    // A lack of CPU only delays the move, because too many leaders may be its cause.
+    int exponent = Math.min(attemptCount + (state.isShortOfCpu() ? 1 : 0), MAX_BACKOFF_EXPONENT);
+    long overdueNanos = nowNanos - waitStartNanos - (settlingNanos << exponent);
+    if (overdueNanos < 0) {
+      return Optional.empty();
+    }
+    Optional<MemberAddress> target = spread.findPlannedTarget(group, state.candidates());
+    if (target.isEmpty()
+        && overdueNanos >= settlingNanos
+        && random.nextDouble() < DAMPING_FACTOR * difference / spread.countLeaders(self)) {
+      target = Optional.of(leastLoaded);
+    }
+    if (target.isPresent()) {
+      waitStartNanos = nowNanos;
+      attemptCount++;
+    }
+    return target;
   }
 }

@@ -119,11 +119,6 @@ public final class Topology {
     return members;
   }
 
-  /** Returns the last published leader of each group that has had one. */
-  public List<MemberAddress> getLeaders() {
-    return getViews().stream().map(GroupView::leader).toList();
-  }
-
   /** Returns the term of the last known leader of {@code group}. */
   public Term getTerm(GroupId group) {
     GroupView view = findView(group);

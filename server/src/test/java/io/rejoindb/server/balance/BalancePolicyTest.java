@@ -2,83 +2,125 @@ package io.rejoindb.server.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.server.gossip.GroupView;
 import io.rejoindb.server.gossip.MemberAddress;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancePolicyTest {
-  private static final MemberAddress SELF = createMember("self", 0);
-  private static final MemberAddress NEIGHBOR = createMember("neighbor", 0);
-  private static final MemberAddress CANDIDATE = createMember("candidate", 1);
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 3, 3, 0);
+  private static final GroupId GROUP = new GroupId(0);
+  private static final MemberAddress CANDIDATE = createMember(GROUP, 2);
+
+  private final BalancePolicy policy =
+      new BalancePolicy(GROUP, createMember(GROUP, 0), Timing.DEFAULT.warmUpTime(), new Random(1));
 
   @Test
-  void movesOnlyIfTheDifferenceIsAtLeastTwo() {
-    assertThat(BalancePolicy.chooseTarget(SELF, List.of(CANDIDATE), List.of(SELF))).isEmpty();
-    assertThat(BalancePolicy.chooseTarget(SELF, List.of(CANDIDATE), List.of(SELF, NEIGHBOR)))
-        .contains(CANDIDATE.name());
+  void staysIfTheDifferenceIsOne() {
+    LeaderSpread spread = createSpread(0, 0, 2);
+
+    for (int second = 0; second < 100; second++) {
+      assertThat(runCheck(spread, 1, second)).isEmpty();
+    }
   }
 
   @Test
-  void neverMovesWithinAMachine() {
-    assertThat(BalancePolicy.chooseTarget(SELF, List.of(NEIGHBOR), Collections.nCopies(9, SELF)))
-        .isEmpty();
+  void movesToACandidateAWarmUpTimeAfterTheLastMembershipChange() {
+    LeaderSpread spread = createSpread(0, 0, 1);
+
+    assertThat(runCheck(spread, 1, 0)).isEmpty();
+    assertThat(runCheck(spread, 2, 9)).isEmpty();
+    assertThat(runCheck(spread, 2, 18)).isEmpty();
+    assertThat(runCheck(spread, 2, 19)).contains(CANDIDATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 60, 600})
+  void evensOutAReturnedZoneWithNearlyTheFewestMovesDespiteLateGossip(int machineCount) {
+    var site = new BalanceSimulation(machineCount, BalanceSimulation::isOutsideFirstZone);
+    int minMoveCount = site.computeMinMoveCount();
+
+    site.runFor(Duration.ofSeconds(20));
+    assertThat(site.computeMinMoveCount()).isLessThanOrEqualTo(minMoveCount / 20);
+
+    site.runFor(Duration.ofSeconds(100));
+    assertThat(site.attemptCount).isLessThanOrEqualTo(minMoveCount * 21 / 20);
   }
 
   @Test
-  void spreadsTheLeadersOfAFleetAndThenStops() {
-    Random random = new Random(1);
-    List<List<MemberAddress>> groups = new ArrayList<>();
-    for (int group = 0; group < 400; group++) {
-      String prefix = "g" + group + "-";
-      IntStream machines = random.ints(0, 100).distinct().limit(5).sorted();
-      groups.add(machines.mapToObj(machine -> createMember(prefix + machine, machine)).toList());
-    }
-    List<MemberAddress> leaders = new ArrayList<>(groups.stream().map(List::getFirst).toList());
-    assertThat(countMostLeadersOnOneMachine(leaders)).isGreaterThan(15);
+  void aLackOfCpuOnlyDelaysTheMoves() {
+    var site = new BalanceSimulation(12, _ -> true);
+    site.isShortOfCpu = true;
 
-    int moveCount = 0;
-    for (int roundIndex = 0; roundIndex < 5; roundIndex++) {
-      moveCount += runRound(groups, leaders);
-    }
+    site.runFor(Duration.ofSeconds(20));
+    assertThat(site.attemptCount).isZero();
 
-    assertThat(runRound(groups, leaders)).isZero();
-    assertThat(countMostLeadersOnOneMachine(leaders)).isLessThanOrEqualTo(5);
-    assertThat(moveCount).isLessThan(groups.size());
+    site.runFor(Duration.ofSeconds(10));
+    assertThat(site.getLeaderCounts()).containsOnly(33, 34);
   }
 
-  /** Lets each leader decide once, and returns the number of moves. */
-  private static int runRound(List<List<MemberAddress>> groups, List<MemberAddress> leaders) {
-    int moveCount = 0;
-    for (int group = 0; group < groups.size(); group++) {
-      List<MemberAddress> members = groups.get(group);
-      Optional<MemberName> target =
-          BalancePolicy.chooseTarget(leaders.get(group), members, leaders);
-      for (MemberAddress member : members) {
-        if (target.equals(Optional.of(member.name()))) {
-          leaders.set(group, member);
-          moveCount++;
-        }
-      }
-    }
-    return moveCount;
+  @Test
+  void evensOutTheSurvivorsWhileAZoneIsDownAndThenStops() {
+    var site = new BalanceSimulation(12, BalanceSimulation::isOutsideFirstZone);
+    site.isRunning = BalanceSimulation::isOutsideFirstZone;
+    int minMoveCount = site.computeMinMoveCount();
+
+    site.runFor(Duration.ofSeconds(150));
+    int attemptCount = site.attemptCount;
+    site.runFor(Duration.ofSeconds(60));
+
+    assertThat(Collections.max(site.getLeaderCounts())).isLessThanOrEqualTo(51);
+    assertThat(site.attemptCount).isEqualTo(attemptCount).isLessThan(2 * minMoveCount);
   }
 
-  private static long countMostLeadersOnOneMachine(List<MemberAddress> leaders) {
-    return Collections.max(
-        leaders.stream()
-            .collect(Collectors.groupingBy(MemberAddress::address, Collectors.counting()))
-            .values());
+  @Test
+  void backsOffWhileHandoversFail() {
+    LeaderSpread spread = createSpread(0, 0, 1);
+
+    assertThat(IntStream.range(0, 500).filter(second -> runCheck(spread, 1, second).isPresent()))
+        .containsExactly(10, 30, 70, 150, 310, 470);
   }
 
-  private static MemberAddress createMember(String name, int machine) {
-    return new MemberAddress(new MemberName(name), new Address("machine-" + machine, 7000));
+  private Optional<MemberAddress> runCheck(LeaderSpread spread, long membershipIndex, int second) {
+    var tenure = new BalancePolicy.Tenure(Term.ZERO, new LogIndex(membershipIndex));
+    var state = new BalancePolicy.LeaderState(tenure, List.of(CANDIDATE), false);
+    return policy.chooseTarget(state, spread, Duration.ofSeconds(second).toNanos());
+  }
+
+  /** Returns three groups on the same three machines, led from {@code leaderMachines}. */
+  private static LeaderSpread createSpread(int... leaderMachines) {
+    return new LeaderSpread(
+        LAYOUT,
+        LAYOUT.getGroups().stream()
+            .map(group ->
+                new GroupView(
+                    group,
+                    1,
+                    1,
+                    Term.ZERO,
+                    createMember(group, leaderMachines[group.value()]),
+                    IntStream.range(0, 3)
+                        .mapToObj(
+                            seat -> createMember(group, Math.floorMod(seat - group.value(), 3)))
+                        .toList()))
+            .toList());
+  }
+
+  private static MemberAddress createMember(GroupId group, int machine) {
+    return new MemberAddress(
+        LAYOUT.getMemberName(group, machine), new Address("machine-" + machine, 7000));
   }
 }

@@ -1,0 +1,84 @@
+package io.rejoindb.server.balance;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.server.gossip.GroupView;
+import io.rejoindb.server.gossip.MemberAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The leaders per machine in a set of views. A machine is the host of an advertised address. */
+final class LeaderSpread {
+  /** Moves leaders from machines above {@code sourceLimit} to ones below {@code targetLimit}. */
+  private record Pass(int sourceLimit, int targetLimit) {}
+
+  private final ClusterLayout layout;
+  private final List<GroupView> views;
+  private final Map<String, Integer> leaderCounts = new HashMap<>();
+
+  LeaderSpread(ClusterLayout layout, List<GroupView> views) {
+    this.layout = layout;
+    this.views = views;
+    views.forEach(view -> leaderCounts.merge(getHost(view.leader()), 1, Integer::sum));
+  }
+
+  /** Returns the number of leaders on the machine of {@code member}. */
+  int countLeaders(MemberAddress member) {
+    return leaderCounts.getOrDefault(getHost(member), 0);
+  }
+
+  /**
+   * Returns the move of {@code ownGroup} in a plan that brings machines to the mean, rounded up or
+   * down, and moves no group twice.
+   *
+   * <p>The plan is first-fit in a fixed order, so carrying out some of its moves hardly changes the
+   * others. Leaders therefore agree on it even if gossip is late.
+   *
+   * @param candidates the members of {@code ownGroup} that can lead. In other groups all are
+   *     assumed to.
+   */
+  Optional<MemberAddress> findPlannedTarget(GroupId ownGroup, List<MemberAddress> candidates) {
+    Map<String, Integer> plannedCounts = new HashMap<>(leaderCounts);
+    for (GroupView view : views) {
+      view.members().forEach(member -> plannedCounts.putIfAbsent(getHost(member), 0));
+    }
+    int floor = layout.groupCount() / plannedCounts.size();
+    int ceiling = Math.ceilDiv(layout.groupCount(), plannedCounts.size());
+    Set<GroupId> movedGroups = new HashSet<>();
+    for (Pass pass :
+        List.of(new Pass(ceiling, floor), new Pass(ceiling, ceiling), new Pass(floor, floor))) {
+      // Lowest rank first: that member also tends to win the next election or recovery.
+      for (int rank = 0; rank < layout.groupSize(); rank++) {
+        for (GroupView view : views) {
+          String source = getHost(view.leader());
+          if (plannedCounts.getOrDefault(source, 0) <= pass.sourceLimit()
+              || rank >= view.members().size()
+              || movedGroups.contains(view.group())) {
+            continue;
+          }
+          MemberAddress target =
+              view.members().get(view.group().getSeatIndex(rank, view.members().size()));
+          if (plannedCounts.getOrDefault(getHost(target), 0) >= pass.targetLimit()) {
+            continue;
+          }
+          if (!view.group().equals(ownGroup)) {
+            movedGroups.add(view.group());
+            plannedCounts.merge(source, -1, Integer::sum);
+            plannedCounts.merge(getHost(target), 1, Integer::sum);
+          } else if (candidates.contains(target)) {
+            return Optional.of(target);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String getHost(MemberAddress member) {
+    return member.address().host();
+  }
+}
