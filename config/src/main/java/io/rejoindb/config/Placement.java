@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * Spreads the processes of a cluster over machines and zones.
  *
  * <p>Witnesses are placed first and then count as members of their groups, so that a witness's zone
- * gets the fewest data members of each of its groups.
+ * gets the fewest data members of each of its groups. The preferred leaders are spread too.
  *
  * @param machineRiskGroups the groups that lose their quorum with one machine
  * @param zoneRiskGroups the groups that lose their quorum with one zone
@@ -69,6 +69,9 @@ public record Placement(
       List<MemberName> names = new ArrayList<>(layout.getMembers(group));
       names.addAll(layout.getWitnesses(group));
       layout.getMembers(group).forEach(member -> assigner.assign(member, 1, names));
+      assigner.placeLeader(
+          layout.getMemberName(group, group.getSeatIndex(0, layout.groupSize())),
+          layout.getMembers(group));
       if (Collections.max(assigner.countBy(Machine::host, names).values()) > toleratedCount) {
         machineRiskGroups.add(group);
       }
@@ -94,6 +97,7 @@ public record Placement(
     private final Map<MemberName, Machine> machineByName = new HashMap<>();
     private final Map<Machine, Integer> processCounts = new HashMap<>();
     private final Map<Machine, Integer> weights = new HashMap<>();
+    private final Map<Machine, Integer> leaderCounts = new HashMap<>();
 
     Assigner(List<Machine> machines, int basePort) {
       this.machines = machines;
@@ -120,6 +124,25 @@ public record Placement(
       }
       machineByName.put(name, machine);
       addresses.put(name, new Address(machine.host(), port));
+    }
+
+    /**
+     * Swaps {@code leader} with the one of {@code members} whose machine has the fewest leaders.
+     */
+    void placeLeader(MemberName leader, List<MemberName> members) {
+      MemberName other =
+          Collections.min(
+              members,
+              Comparator.comparingInt(
+                  name -> leaderCounts.getOrDefault(machineByName.get(name), 0)));
+      swapValues(machineByName, leader, other);
+      swapValues(addresses, leader, other);
+      leaderCounts.merge(machineByName.get(leader), 1, Integer::sum);
+    }
+
+    private static <V> void swapValues(
+        Map<MemberName, V> map, MemberName first, MemberName second) {
+      map.put(first, map.put(second, map.get(first)));
     }
 
     Map<String, Long> countBy(Function<Machine, String> getDomain, List<MemberName> names) {

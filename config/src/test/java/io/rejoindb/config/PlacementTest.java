@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 400, 5, 1);
@@ -52,6 +55,20 @@ class PlacementTest {
     }
     assertThat(processCounts.values())
         .allSatisfy(processCount -> assertThat(processCount).isBetween(3L, 4L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 34", "60, 7", "600, 1"})
+  void spreadsThePreferredLeadersEvenly(int machineCount, long expectedMaximum) {
+    Map<MemberName, Address> addresses =
+        Placement.compute(LAYOUT, createMachines(machineCount, 3), 7000).addresses();
+
+    Map<String, Long> leaderCounts =
+        LAYOUT.getGroups().stream()
+            .map(group -> addresses.get(LAYOUT.getMemberName(group, group.getSeatIndex(0, 5))))
+            .collect(Collectors.groupingBy(Address::host, Collectors.counting()));
+
+    assertThat(Collections.max(leaderCounts.values())).isEqualTo(expectedMaximum);
   }
 
   @Test
