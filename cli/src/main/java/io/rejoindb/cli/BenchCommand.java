@@ -6,6 +6,9 @@ import io.rejoindb.client.RejoinException;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Quantities;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.bench.BenchException;
 import io.rejoindb.testbed.bench.BenchResult;
 import io.rejoindb.testbed.bench.Benchmark;
@@ -60,6 +63,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "Run a temporary cluster behind proxies that add this between its processes.")
   @Nullable Duration peerRoundTrip;
 
+  @Option(
+      names = "--peer-bandwidths",
+      paramLabel = "SIZE",
+      split = ",",
+      description = "Limit by proxies what its processes receive per second, assigned in rotation.")
+  List<String> peerBandwidths = List.of();
+
   @Mixin LayoutOptions layoutOptions;
 
   @Mixin BenchOptions options;
@@ -96,7 +106,13 @@ final class BenchCommand implements Callable<Integer> {
           "RejoinDB", layout.groupCount(), benchmark -> runOnTemporaryCluster(benchmark, layout));
     }
     for (String option :
-        List.of("--groups", "--group-size", "--witnesses", "--scenario", "--peer-round-trip")) {
+        List.of(
+            "--groups",
+            "--group-size",
+            "--witnesses",
+            "--scenario",
+            "--peer-round-trip",
+            "--peer-bandwidths")) {
       if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new ConfigException(option + " needs a temporary cluster, so omit it or --config");
       }
@@ -115,14 +131,17 @@ final class BenchCommand implements Callable<Integer> {
   private BenchResult runOnTemporaryCluster(Benchmark benchmark, ClusterLayout layout)
       throws IOException, InterruptedException {
     int partitionedGroupCount = options.scenario == Scenario.LEADER_PARTITION ? 1 : 0;
+    List<Long> bandwidths = parseBandwidths();
+    boolean proxiesAll = peerRoundTrip != null || !bandwidths.isEmpty();
     LocalOptions localOptions =
         LocalOptions.create(Launcher.getCurrent(), benchmark.scratchDirectory().resolve("cluster"))
-            .withProxiedGroups(peerRoundTrip == null ? partitionedGroupCount : layout.groupCount());
+            .withProxiedGroups(proxiesAll ? layout.groupCount() : partitionedGroupCount);
     benchmark.progress().accept("Starting " + layout.getAllProcesses().size() + " processes");
     try (LocalCluster cluster = LocalCluster.create(layout, localOptions, Map.of())) {
       if (peerRoundTrip != null) {
         cluster.getLinks().setRoundTrip(peerRoundTrip);
       }
+      limitBandwidths(cluster, bandwidths);
       cluster.startAll();
       cluster.initialize();
       try (RejoinClient client = connectClient(cluster.getConfig())) {
@@ -132,6 +151,26 @@ final class BenchCommand implements Callable<Integer> {
         benchCluster.checkNoProcessCrashed();
         return result;
       }
+    }
+  }
+
+  private List<Long> parseBandwidths() {
+    try {
+      List<Long> bandwidths = peerBandwidths.stream().map(Quantities::parseByteCount).toList();
+      if (bandwidths.contains(0L)) {
+        throw new ConfigException("--peer-bandwidths must be positive");
+      }
+      return bandwidths;
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--peer-bandwidths: " + e.getMessage());
+    }
+  }
+
+  private static void limitBandwidths(LocalCluster cluster, List<Long> bandwidths) {
+    List<MemberName> names = cluster.getLayout().getAllProcesses();
+    for (int index = 0; index < names.size() && !bandwidths.isEmpty(); index++) {
+      Address address = cluster.getAddresses().getAddress(names.get(index));
+      cluster.getLinks().setBandwidth(address, bandwidths.get(index % bandwidths.size()));
     }
   }
 

@@ -2,18 +2,20 @@ package io.rejoindb.testbed.cluster;
 
 import io.rejoindb.consensus.model.Address;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The directed links between processes that are cut. A cut stops peer traffic without closing
- * connections, as a failed switch does. It takes effect only between processes behind proxies.
+ * The conditions of the directed links between processes. A cut stops peer traffic without closing
+ * connections, as a failed switch does. They take effect only between processes behind proxies.
  */
 public final class Links {
-  private record Link(Address source, Address destination) {}
+  record Link(Address source, Address destination) {}
 
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<Address> isolatedAddresses = ConcurrentHashMap.newKeySet();
+  private final Map<Address, Bandwidth> inboundBandwidths = new ConcurrentHashMap<>();
   private volatile Duration delay = Duration.ZERO;
 
   Links() {}
@@ -25,6 +27,18 @@ public final class Links {
 
   Duration getDelay() {
     return delay;
+  }
+
+  /** Limits the peer traffic that {@code destination} receives, over all its connections. */
+  public void setBandwidth(Address destination, long bytesPerSecond) {
+    inboundBandwidths.put(destination, new Bandwidth(bytesPerSecond));
+  }
+
+  void awaitTransfer(Address destination, int byteCount) throws InterruptedException {
+    Bandwidth bandwidth = inboundBandwidths.get(destination);
+    if (bandwidth != null) {
+      bandwidth.awaitTransfer(byteCount);
+    }
   }
 
   /** Cuts or restores the direction from {@code source} to {@code destination}. */
@@ -45,9 +59,9 @@ public final class Links {
     }
   }
 
-  boolean isCut(Address source, Address destination) {
-    return isolatedAddresses.contains(source)
-        || isolatedAddresses.contains(destination)
-        || cutLinks.contains(new Link(source, destination));
+  boolean isCut(Link link) {
+    return isolatedAddresses.contains(link.source())
+        || isolatedAddresses.contains(link.destination())
+        || cutLinks.contains(link);
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.testbed.cluster;
 
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.testbed.cluster.Links.Link;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,7 +14,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards the three ports of one process, and applies its {@link Links} to peer traffic. */
 final class ProcessProxy implements AutoCloseable {
@@ -79,10 +80,9 @@ final class ProcessProxy implements AutoCloseable {
       backend.setTcpNoDelay(true);
       boolean isPeer = caller.getLocalPort() == Ports.getPeerPort(address);
       Address dialer = isPeer ? forwardHello(caller, backend) : null;
-      Duration delay = isPeer ? links.getDelay() : Duration.ZERO;
-      Thread.startVirtualThread(() ->
-          copyStream(backend, caller, delay, () -> dialer != null && links.isCut(address, dialer)));
-      copyStream(caller, backend, delay, () -> dialer != null && links.isCut(dialer, address));
+      Thread.startVirtualThread(
+          () -> copyStream(backend, caller, dialer == null ? null : new Link(address, dialer)));
+      copyStream(caller, backend, dialer == null ? null : new Link(dialer, address));
     } catch (IOException | InterruptedException _) {
       // Closing the caller's socket passes the failure on.
     }
@@ -99,15 +99,16 @@ final class ProcessProxy implements AutoCloseable {
     hello.skipNBytes(hello.readUnsignedShort()); // Recipient name.
     hello.skipNBytes(4 * Long.BYTES); // Cluster id and instance id.
     Address dialer = new Address(hello.readUTF(), hello.readUnsignedShort());
-    waitWhileCut(() -> links.isCut(dialer, address));
+    waitWhileCut(new Link(dialer, address));
     DataOutputStream output = new DataOutputStream(backend.getOutputStream());
     output.writeInt(frame.length);
     output.write(frame);
     return dialer;
   }
 
-  private void copyStream(
-      Socket source, Socket destination, Duration delay, BooleanSupplier isCut) {
+  /** Copies until either socket closes. {@code link} is null for other than peer traffic. */
+  private void copyStream(Socket source, Socket destination, @Nullable Link link) {
+    Duration delay = link == null ? Duration.ZERO : links.getDelay();
     byte[] buffer = new byte[BUFFER_BYTES];
     try (source;
         destination;
@@ -117,7 +118,10 @@ final class ProcessProxy implements AutoCloseable {
                 : new DelayedOutputStream(destination.getOutputStream(), delay)) {
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
-        waitWhileCut(isCut);
+        if (link != null) {
+          waitWhileCut(link);
+          links.awaitTransfer(link.destination(), Math.max(0, byteCount));
+        }
         if (byteCount < 0) {
           return;
         }
@@ -128,8 +132,8 @@ final class ProcessProxy implements AutoCloseable {
     }
   }
 
-  private void waitWhileCut(BooleanSupplier isCut) throws InterruptedException {
-    while (isCut.getAsBoolean() && !isClosed) {
+  private void waitWhileCut(Link link) throws InterruptedException {
+    while (links.isCut(link) && !isClosed) {
       Thread.sleep(CUT_POLL_INTERVAL);
     }
   }
