@@ -77,7 +77,8 @@ public final class ClusterConfig {
         get(Settings.STORAGE_TIMEOUT).toNanos(),
         get(Settings.WITNESS_DELAY).toNanos(),
         get(Settings.ABSENCE_TIMEOUT).toNanos(),
-        get(Settings.WARM_UP_TIME).toNanos());
+        get(Settings.WARM_UP_TIME).toNanos(),
+        get(Settings.MAX_FOLLOWER_LAG));
   }
 
   /** Returns the address file, or nothing if addresses come from the template alone. */

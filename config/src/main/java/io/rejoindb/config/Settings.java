@@ -128,6 +128,13 @@ public final class Settings {
           Timing.DEFAULT.warmUpTime(),
           "How long a process runs before it is preferred as a new leader.");
 
+  static final Setting<Long> MAX_FOLLOWER_LAG =
+      register(
+          Setting.ofByteCount(
+              "leaders.max_follower_lag",
+              "64MiB",
+              "How much committed log a follower may lack before its leader slows the writes."));
+
   public static final Setting<Boolean> BALANCE_LEADERS =
       register(
           Setting.ofBoolean(

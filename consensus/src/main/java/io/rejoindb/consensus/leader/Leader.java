@@ -3,6 +3,7 @@ package io.rejoindb.consensus.leader;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
@@ -13,6 +14,7 @@ import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.reads.ReadRounds;
+import io.rejoindb.consensus.replication.CommitThrottle;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
@@ -33,6 +35,7 @@ final class Leader {
   private final ProgressTable followers;
   private final Replicator replicator;
   private final WitnessReplicator witnessReplicator;
+  private final CommitThrottle throttle;
   private final MembershipPlanner planner;
   private final ReadRounds reads;
   private final Handover handover;
@@ -47,6 +50,7 @@ final class Leader {
     this.followers = new ProgressTable(context, log);
     this.replicator = new Replicator(context, log, followers);
     this.witnessReplicator = new WitnessReplicator(context, log, followers);
+    this.throttle = new CommitThrottle(context, followers);
     this.planner = new MembershipPlanner(context, log, followers);
     this.reads = new ReadRounds(context, followers);
     this.handover = new Handover(context, log, followers);
@@ -78,6 +82,11 @@ final class Leader {
     return log.getCommitIndex().isAtLeast(firstIndex);
   }
 
+  void appendProposal(DataEntry entry) {
+    log.append(List.of(entry));
+    throttle.recordProposal(entry);
+  }
+
   void onAppendResponse(Peer peer, GenerationId generation, Message.AppendResponse response) {
     Progress progress = followers.findProgress(peer);
     if (progress != null) {
@@ -92,7 +101,9 @@ final class Leader {
 
   void advanceCommitIndex() {
     LogIndex agreedIndex =
-        new LogIndex(Quorum.findAgreedValue(followers.getMembership(), followers::getMatchValue));
+        throttle.releaseEntries(
+            new LogIndex(
+                Quorum.findAgreedValue(followers.getMembership(), followers::getMatchValue)));
     if (agreedIndex.isAtLeast(firstIndex) && agreedIndex.isAfter(log.getCommitIndex())) {
       if (!hasCommitted()
           || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {

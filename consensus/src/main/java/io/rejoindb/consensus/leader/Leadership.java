@@ -102,12 +102,12 @@ public final class Leadership {
   }
 
   public void propose(ServingSession callerSession, byte[] payload, ProposalCallback callback) {
-    if (!callerSession.equals(session)) {
+    if (leader == null || !callerSession.equals(session)) {
       callback.onNotApplied();
       return;
     }
     LogPosition position = log.getNextPosition();
-    log.append(List.of(new DataEntry(position, payload)));
+    leader.appendProposal(new DataEntry(position, payload));
     proposals.add(position, callback);
   }
 

@@ -3,7 +3,7 @@ package io.rejoindb.consensus.model;
 import java.time.Duration;
 
 /**
- * The core's timeouts, in nanoseconds. None affects safety.
+ * The core's timeouts, in nanoseconds, and its bound on replication lag. None affects safety.
  *
  * @param heartbeatInterval how often a leader contacts each follower
  * @param electionTimeout the silence after which a peer counts as unresponsive. Elections start
@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param witnessDelay how long a recovery waits for all data members before it relies on a witness
  * @param absenceTimeout how long a silent member keeps its role
  * @param warmUpTime how long a process runs before it is preferred as a new leader
+ * @param maxLagByteCount how much committed log a follower may lack before commits slow down
  */
 public record Timing(
     long heartbeatInterval,
@@ -22,7 +23,8 @@ public record Timing(
     long storageTimeout,
     long witnessDelay,
     long absenceTimeout,
-    long warmUpTime) {
+    long warmUpTime,
+    long maxLagByteCount) {
   public static final Timing DEFAULT =
       new Timing(
           Duration.ofMillis(50).toNanos(),
@@ -31,7 +33,8 @@ public record Timing(
           Duration.ofSeconds(2).toNanos(),
           Duration.ofSeconds(3).toNanos(),
           Duration.ofMinutes(5).toNanos(),
-          Duration.ofSeconds(10).toNanos());
+          Duration.ofSeconds(10).toNanos(),
+          64L << 20);
 
   public Timing withAbsenceTimeout(long timeout) {
     return new Timing(
@@ -41,6 +44,19 @@ public record Timing(
         storageTimeout,
         witnessDelay,
         timeout,
-        warmUpTime);
+        warmUpTime,
+        maxLagByteCount);
+  }
+
+  public Timing withMaxLag(long byteCount) {
+    return new Timing(
+        heartbeatInterval,
+        electionTimeout,
+        hedgeDelay,
+        storageTimeout,
+        witnessDelay,
+        absenceTimeout,
+        warmUpTime,
+        byteCount);
   }
 }

@@ -27,6 +27,7 @@ public final class Progress {
   private final ReplicaContext context;
   private final Peer peer;
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+  private final LagCredit lagCredit;
   private Report report;
 
   /** The generation that the process answers with in this term; null until it has answered. */
@@ -54,6 +55,7 @@ public final class Progress {
     this.context = context;
     this.peer = peer;
     this.report = report;
+    this.lagCredit = new LagCredit(context.timers, context.timing);
     this.nextIndex = lastIndex.next();
     this.lastResponseTime = context.timers.now();
     startCatchUpRound(lastIndex);
@@ -126,6 +128,10 @@ public final class Progress {
     report = latest;
   }
 
+  LagCredit getLagCredit() {
+    return lagCredit;
+  }
+
   LogIndex getNextIndex() {
     return nextIndex;
   }
@@ -192,7 +198,9 @@ public final class Progress {
     nextIndex = nextIndex.max(matchIndex.next());
     while (!inFlightAppends.isEmpty()
         && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
-      inFlightByteCount -= inFlightAppends.removeFirst().byteCount();
+      long byteCount = inFlightAppends.removeFirst().byteCount();
+      inFlightByteCount -= byteCount;
+      lagCredit.recordAcknowledgement(byteCount);
     }
     if (matchIndex.isAtLeast(catchUpTarget)) {
       caughtUp =

@@ -19,12 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the leader's log to the data members, pipelined within a window for each. */
 public final class Replicator {
-  private static final int MAX_APPEND_BYTE_COUNT = 1 << 20;
+  private static final int MAX_READ_BYTE_COUNT = 1 << 20;
+
+  /** Neither side hears from the other while one append is in transit on a slow link. */
+  private static final int MAX_APPEND_BYTE_COUNT = 128 << 10;
+
+  /** Acknowledgements must be frequent enough for {@link LagCredit} to measure their rate. */
+  private static final int MIN_APPENDS_PER_MAX_LAG = 16;
 
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final Term term;
+  private final int maxAppendByteCount;
 
   /** The source that was first offered to each member that still needs a snapshot. */
   private final Map<MemberName, MemberName> snapshotSources = new HashMap<>();
@@ -37,6 +44,9 @@ public final class Replicator {
     this.log = log;
     this.followers = followers;
     this.term = context.getTerm();
+    this.maxAppendByteCount =
+        Math.clamp(
+            context.timing.maxLagByteCount() / MIN_APPENDS_PER_MAX_LAG, 1, MAX_APPEND_BYTE_COUNT);
   }
 
   public void onResponse(
@@ -99,9 +109,11 @@ public final class Replicator {
           progress.requestMessage();
         }
       }
+      // Even a follower that trails by a fraction of a second may need more than a small store
+      // retains.
       retainLog(
           followers.getAll().stream()
-              .filter(progress -> !progress.isWitness() && !progress.isCaughtUp())
+              .filter(progress -> !progress.isWitness())
               .map(progress -> progress.getMatchIndex().max(log.getBase().index()).next())
               .min(Comparator.naturalOrder())
               .orElse(null));
@@ -139,7 +151,7 @@ public final class Replicator {
     }
     while (progress.canSendEntries() && log.getLastIndex().isAtLeast(progress.getNextIndex())) {
       List<LogEntry> entries =
-          log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), MAX_APPEND_BYTE_COUNT);
+          log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), maxAppendByteCount);
       if (entries.isEmpty()) {
         readEntriesFor(progress);
       } else {
@@ -157,7 +169,7 @@ public final class Replicator {
     log.readEntries(
         firstIndex,
         log.getLastIndex(),
-        MAX_APPEND_BYTE_COUNT,
+        MAX_READ_BYTE_COUNT,
         entries -> {
           progress.setReading(false);
           boolean stillDue =
@@ -166,10 +178,24 @@ public final class Replicator {
                   && progress.canSendEntries()
                   && progress.getNextIndex().equals(firstIndex)
                   && firstIndex.isAfter(log.getBase().index());
-          if (stillDue && !entries.isEmpty()) {
-            sendAppend(progress, entries);
+          if (stillDue) {
+            sendAppends(progress, entries);
           }
         });
+  }
+
+  /** Splits {@code entries} after each one that reaches {@link #maxAppendByteCount}. */
+  private void sendAppends(Progress progress, List<LogEntry> entries) {
+    int startIndex = 0;
+    long byteCount = 0;
+    for (int endIndex = 1; endIndex <= entries.size(); endIndex++) {
+      byteCount += entries.get(endIndex - 1).estimateByteCount();
+      if (byteCount >= maxAppendByteCount || endIndex == entries.size()) {
+        sendAppend(progress, entries.subList(startIndex, endIndex));
+        startIndex = endIndex;
+        byteCount = 0;
+      }
+    }
   }
 
   private void sendAppend(Progress progress, List<LogEntry> entries) {

@@ -94,10 +94,10 @@ public final class Endpoint {
   }
 
   /** Lengthens {@code delay} so that the message does not overtake an earlier one, as with TCP. */
-  long keepOrder(Endpoint source, long delay) {
+  long keepOrder(Endpoint source, long delay, long transferTime) {
     int index = source.address.port() - 1;
     long time = environment.loop().getTime();
-    lastArrivalTimes[index] = Math.max(lastArrivalTimes[index], time + delay);
+    lastArrivalTimes[index] = Math.max(lastArrivalTimes[index], time + delay) + transferTime;
     return lastArrivalTimes[index] - time;
   }
 

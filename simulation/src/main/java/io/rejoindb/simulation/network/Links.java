@@ -1,6 +1,9 @@
 package io.rejoindb.simulation.network;
 
+import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +16,20 @@ public final class Links {
 
   private final long[] cutMasks = new long[Long.SIZE];
 
+  /** By the index of the destination. Zero stands for no limit. */
+  private final long[] bytesPerSecond = new long[Long.SIZE];
+
   Links() {}
+
+  /** Limits each link to {@code destination}. It applies while messages are not reordered. */
+  public void setBandwidth(Address destination, long byteCountPerSecond) {
+    bytesPerSecond[destination.port() - 1] = byteCountPerSecond;
+  }
+
+  long getTransferTime(Address destination, Envelope envelope) {
+    long rate = bytesPerSecond[destination.port() - 1];
+    return rate == 0 ? 0 : MessageCodec.getEncodedSize(envelope) * EventLoop.SECOND / rate;
+  }
 
   public boolean canSend(Address source, Address destination) {
     return (cutMasks[source.port() - 1] & getMask(destination)) == 0;

@@ -146,9 +146,12 @@ public final class SimulatedNetwork {
     if (!dropped) {
       Runnable arrival = () -> destination.receive(source, envelope);
       long delay = quality.drawDelay(random);
+      long transferTime = links.getTransferTime(destination.getAddress(), envelope);
       environment
           .loop()
-          .schedule(quality.reorders() ? delay : destination.keepOrder(source, delay), arrival);
+          .schedule(
+              quality.reorders() ? delay : destination.keepOrder(source, delay, transferTime),
+              arrival);
       if (random.drawChance(quality.duplicationProbability())) {
         environment.loop().schedule(quality.drawDelay(random), arrival);
       }

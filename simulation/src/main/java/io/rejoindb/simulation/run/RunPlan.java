@@ -44,7 +44,8 @@ record RunPlan(
             random.nextLong(400 * MILLISECOND, 1_000 * MILLISECOND),
             random.nextLong(50 * MILLISECOND, 800 * MILLISECOND),
             random.nextLong(400 * MILLISECOND, 1_500 * MILLISECOND),
-            random.nextLong(2_000 * MILLISECOND));
+            random.nextLong(2_000 * MILLISECOND),
+            random.drawElement(List.of(512L, 4_096L, Timing.DEFAULT.maxLagByteCount())));
     return new HostSettings(
         timing,
         HostSettings.createStorageOptions(

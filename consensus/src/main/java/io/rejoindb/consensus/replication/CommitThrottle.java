@@ -1,0 +1,104 @@
+package io.rejoindb.consensus.replication;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Delays commits while a follower outside the quickest quorum lags by more than {@code
+ * maxLagByteCount}. The host bounds its uncommitted proposals, so that slows its clients.
+ *
+ * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
+ * ever delayed. Ranges always commit at the minimum rate of {@link LagCredit}, so a lighter load
+ * waits for no follower outside the quorum.
+ */
+public final class CommitThrottle {
+  private static final int RANGES_PER_MAX_LAG = 256;
+
+  /** The unused part of the minimum rate accumulates for this long, to cover uneven load. */
+  private static final long MAX_BURST_DURATION = Duration.ofMillis(500).toNanos();
+
+  private record EntryRange(LogIndex lastIndex, long byteCount) {}
+
+  private final ReplicaContext context;
+  private final ProgressTable followers;
+  private final long maxLagByteCount;
+  private final Deque<EntryRange> uncommittedRanges = new ArrayDeque<>();
+
+  /** The committed ranges after {@link #minMatchIndex}. */
+  private final Deque<EntryRange> recentRanges = new ArrayDeque<>();
+
+  private long recentByteCount;
+  private long openRangeByteCount;
+
+  /** A follower that lacks this index lags by more than {@link #maxLagByteCount}. */
+  private LogIndex minMatchIndex = LogIndex.ZERO;
+
+  /** When the next range commits at the latest. */
+  private long commitDeadline = Timers.LONG_AGO;
+
+  public CommitThrottle(ReplicaContext context, ProgressTable followers) {
+    this.context = context;
+    this.followers = followers;
+    this.maxLagByteCount = context.timing.maxLagByteCount();
+  }
+
+  public void recordProposal(LogEntry entry) {
+    openRangeByteCount += entry.estimateByteCount();
+    if (openRangeByteCount >= maxLagByteCount / RANGES_PER_MAX_LAG) {
+      uncommittedRanges.addLast(new EntryRange(entry.index(), openRangeByteCount));
+      openRangeByteCount = 0;
+    }
+  }
+
+  /** Returns up to where the leader commits now, given that a quorum holds {@code agreedIndex}. */
+  public LogIndex releaseEntries(LogIndex agreedIndex) {
+    while (!uncommittedRanges.isEmpty()
+        && agreedIndex.isAtLeast(uncommittedRanges.getFirst().lastIndex())) {
+      if (followers.getAll().stream().anyMatch(this::needsDelay)
+          && !context.timers.isPassDue(commitDeadline)) {
+        return uncommittedRanges.getFirst().lastIndex().previous();
+      }
+      recordCommit(uncommittedRanges.removeFirst());
+    }
+    return agreedIndex;
+  }
+
+  private boolean needsDelay(Progress progress) {
+    return progress.getLagCredit().isExhausted()
+        && exceedsMaxLag(progress)
+        && progress.isResponsive()
+        && !progress.isProbing()
+        && followers.getRole(progress) != Role.ABSENT;
+  }
+
+  private boolean exceedsMaxLag(Progress progress) {
+    return minMatchIndex.isAfter(progress.getMatchIndex());
+  }
+
+  private void recordCommit(EntryRange range) {
+    long now = context.timers.now();
+    commitDeadline =
+        Math.clamp(commitDeadline, now - MAX_BURST_DURATION, now)
+            + LagCredit.getDurationAtMinRate(context.timing, range.byteCount());
+    recentRanges.addLast(range);
+    recentByteCount += range.byteCount();
+    while (recentByteCount - recentRanges.getFirst().byteCount() > maxLagByteCount) {
+      EntryRange oldest = recentRanges.removeFirst();
+      recentByteCount -= oldest.byteCount();
+      minMatchIndex = oldest.lastIndex();
+    }
+    for (Progress progress : followers.getAll()) {
+      if (exceedsMaxLag(progress)) {
+        progress.getLagCredit().recordCommit(range.byteCount());
+      } else {
+        progress.getLagCredit().recordLagWithinMax();
+      }
+    }
+  }
+}
