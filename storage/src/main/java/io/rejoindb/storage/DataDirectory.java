@@ -17,8 +17,11 @@ record DataDirectory(Disk disk, String path) {
     return Disk.join(path, "log");
   }
 
-  /** Returns the store's path, after checking that the directory exists. */
+  /** Returns the store's path, after checking that the store exists. */
   String findStorePath() throws IOException {
+    if (DiscardedStore.readMarker(this) != null) {
+      throw new CorruptDataException(getStorePath() + ": " + DiscardedStore.DESCRIPTION);
+    }
     if (!disk.isDirectory(getStorePath())) {
       throw new CorruptDataException(getStorePath() + " is missing");
     }
@@ -58,6 +61,6 @@ record DataDirectory(Disk disk, String path) {
           }
         });
     return new LogSummary(
-        range.base(), range.termStarts(), range.lastIndex(), appliedIndex, memberships);
+        range.base(), range.termStarts(), range.lastIndex(), appliedIndex, memberships, true);
   }
 }

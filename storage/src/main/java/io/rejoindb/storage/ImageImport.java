@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.CheckpointCopier;
 import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.storage.image.ImageManifest;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
  * can stop at any point. {@link Volume#installImage} then switches to it.
+ *
+ * <p>It throws {@link DiskFullException} before any file, the first included, if the rest of the
+ * image would not fit.
  */
 public final class ImageImport implements Closeable {
   private final ImageSource source;
@@ -29,6 +33,7 @@ public final class ImageImport implements Closeable {
   private final Consumer<LogSummary> onStaged;
   private final CheckpointCopier checkpoint;
   private final Log log;
+  private final long reserveBytes;
 
   ImageImport(
       ImageSource source,
@@ -48,6 +53,8 @@ public final class ImageImport implements Closeable {
     disk.deleteRecursively(staging.getLogPath());
     this.checkpoint =
         new CheckpointCopier(source, disk, staging.getStorePath(), options.imageChunkBytes());
+    this.reserveBytes = options.computeReserveBytes(manifest.sumFileBytes());
+    checkSpace(reserveBytes);
     this.log =
         Log.create(disk, staging.getLogPath(), options.log(), saltSeed, manifest.log().base());
   }
@@ -113,6 +120,14 @@ public final class ImageImport implements Closeable {
       if (verifier.pollFailure()) {
         source.verifyFiles();
       }
+      // With the whole reserve, any small write by another process could end a long transfer.
+      checkSpace(reserveBytes / 2);
+    }
+  }
+
+  private void checkSpace(long minFreeBytes) throws DiskFullException {
+    if (staging.disk().getAvailableBytes() - checkpoint.sumMissingBytes() < minFreeBytes) {
+      throw new DiskFullException(staging.getStorePath());
     }
   }
 

@@ -19,6 +19,16 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     Log log = Log.open(directory.disk(), directory.getLogPath(), options, saltSeed);
     StateStore store = null;
     try {
+      DiscardedStore discarded = DiscardedStore.readMarker(directory);
+      if (discarded != null) {
+        // The process that wrote the marker may have died before it synced or deleted anything.
+        directory.disk().syncDirectory(directory.path());
+        directory.disk().deleteRecursively(directory.getStorePath());
+        return new OpenData(
+            log,
+            discarded,
+            DataDirectory.summarize(log, discarded.getAppliedState()).withoutStore());
+      }
       store = stores.open(directory.disk(), directory.findStorePath());
       return new OpenData(log, store, DataDirectory.summarize(log, store.getAppliedState()));
     } catch (IOException failure) {

@@ -24,4 +24,11 @@ public record StorageOptions(
     int imageChunkBytes) {
   public static final StorageOptions DEFAULT =
       new StorageOptions(LogOptions.DEFAULT, 32L << 20, 1L << 30, 16L << 30, 512L << 20, 256 << 10);
+
+  /**
+   * Returns the space that an image of {@code imageBytes} must leave free for the log and flushes.
+   */
+  public long computeReserveBytes(long imageBytes) {
+    return Math.clamp(imageBytes / 16, 4L * log.minSegmentBytes(), 8L * log.maxSegmentBytes());
+  }
 }

@@ -9,11 +9,13 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
+import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.image.LocalImage;
@@ -35,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every method blocks. The methods fall into four groups that may run concurrently with one
  * another, each on one thread at a time: {@link #saveState} and {@link #appendEntries}; {@link
- * #applyEntries}; {@link #runMaintenance}; {@link #beginImport} and {@link #discardImage}. Reads
- * and exports may run on any thread. {@link #installImage} excludes the first, second and fourth
- * group.
+ * #applyEntries} and {@link #discardStore}; {@link #runMaintenance}; {@link #beginImport}, {@link
+ * #abandonImport} and {@link #discardImage}. Reads and exports may run on any thread. {@link
+ * #installImage} excludes the first, second and fourth group.
  *
  * <p>After a {@link DiskFullException} the call may be repeated. After a {@link
  * CorruptDataException} the host calls {@link #setDataAside}, closes the volume and opens it again.
@@ -233,6 +235,38 @@ public final class Volume implements ImageProvider, Closeable {
   public void discardImage() throws IOException {
     stagedSummary = null;
     disk.deleteRecursively(root.getStagingDirectory());
+  }
+
+  /** Deletes what an import that ran out of space has staged, and measures the shortage. */
+  public FetchResult.NoSpace abandonImport(ImageManifest manifest) throws IOException {
+    discardImage();
+    long imageBytes = manifest.sumFileBytes();
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      return new FetchResult.NoSpace(
+          manifest.historyId(),
+          manifest.log().base(),
+          imageBytes + options.computeReserveBytes(imageBytes),
+          disk.getAvailableBytes(),
+          data.store().getSizeBytes());
+    }
+  }
+
+  /**
+   * Atomically deletes the store, and keeps the identity, the log and the applied state. Until an
+   * image is installed, the volume applies and exports nothing.
+   */
+  public void discardStore() throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.writeLock())) {
+      DataDirectory directory = new DataDirectory(disk, root.getIdentity().getDataDirectory());
+      OpenData previous = data;
+      data =
+          new OpenData(
+              previous.log(),
+              DiscardedStore.writeMarker(directory, previous.store().getAppliedState()),
+              previous.summary().withoutStore());
+      previous.store().close();
+      disk.deleteRecursively(directory.getStorePath());
+    }
   }
 
   /** Atomically replaces the log and the store by the image that was staged last. */

@@ -34,6 +34,9 @@ class FullDiskTest {
   /** More than the log's preallocated space, and more than one memtable. */
   private static final BulkRecords RECORDS = new BulkRecords(96, 128 << 10);
 
+  /** Twice the space that {@link #restartBehindTheLog} leaves free. */
+  private static final BulkRecords SNAPSHOT_RECORDS = new BulkRecords(1024, 64 << 10);
+
   @RegisterExtension final Clusters clusters = new Clusters();
 
   private LocalCluster cluster;
@@ -116,6 +119,55 @@ class FullDiskTest {
     cluster.waitUntilHealthy();
     RECORDS.assertIntact(client);
     load.verify();
+  }
+
+  @Test
+  void snapshotThatFitsOnlyWithoutTheOldStoreReplacesItUnattended() throws Exception {
+    MemberName member = members.getFirst();
+    attachSmallVolumes(List.of(member));
+    BackgroundLoad load = clusters.startLoad(clusters.start(cluster));
+    RejoinClient client = clusters.connect(cluster);
+    SNAPSHOT_RECORDS.writeAll(client);
+    moveLeaderTo(cluster, member);
+    SNAPSHOT_RECORDS.assertIntact(client);
+    assertThat(cluster.getProcess(member).stop()).isZero();
+
+    ServerProcess process = restartBehindTheLog(member, client);
+
+    assertHasAllRecords(member, client);
+    SNAPSHOT_RECORDS.assertIntact(client);
+    assertThat(process.hasLoggedEvent("STORE_DISCARDED")).isTrue();
+    load.verify();
+  }
+
+  @Test
+  void snapshotThatCannotFitIsReportedAndCopiedOnceThereIsSpace() throws Exception {
+    MemberName member = members.getFirst();
+    attachSmallVolumes(List.of(member));
+    BackgroundLoad load = clusters.startLoad(clusters.start(cluster));
+    RejoinClient client = clusters.connect(cluster);
+    assertThat(cluster.getProcess(member).stop()).isZero();
+    SNAPSHOT_RECORDS.writeAll(client);
+
+    ServerProcess process = restartBehindTheLog(member, client);
+    waitForReason(cluster, member, DISK_FULL_REASON + ": a snapshot needs");
+
+    fileSystem.releaseSpace();
+    assertHasAllRecords(member, client);
+    assertThat(process.readLog())
+        .containsPattern("event=DISK_FULL .* a snapshot needs \\d+ bytes, but \\d+ are free")
+        .doesNotContain("STORE_DISCARDED");
+    load.verify();
+  }
+
+  /** Overwrites more than the others keep of their logs, and starts the member with 32 MiB free. */
+  private ServerProcess restartBehindTheLog(MemberName member, RejoinClient client)
+      throws Exception {
+    for (int round = 0; round < 30; round++) {
+      RECORDS.writeAll(client);
+    }
+    fileSystem.limitFreeSpace(32 << 20);
+    return cluster.start(member);
   }
 
   private void attachSmallVolumes(List<MemberName> names) throws IOException {

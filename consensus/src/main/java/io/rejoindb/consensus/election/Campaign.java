@@ -166,7 +166,10 @@ public final class Campaign {
   }
 
   private boolean canCampaign() {
-    return admissionState.isProven() && !context.isLeaving() && !context.isStorageStalled();
+    return admissionState.isProven()
+        && log.hasStore()
+        && !context.isLeaving()
+        && !context.isStorageStalled();
   }
 
   /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */

@@ -83,7 +83,7 @@ public final class LogApplier {
   }
 
   private LogIndex getLastApplicableIndex() {
-    return log.getCommitIndex().min(log.getDurableIndex());
+    return log.hasStore() ? log.getCommitIndex().min(log.getDurableIndex()) : submittedIndex;
   }
 
   private void readBatch(LogIndex lastIndex) {
@@ -95,7 +95,7 @@ public final class LogApplier {
         MAX_BATCH_BYTE_COUNT,
         entries -> {
           reading = false;
-          if (installCount == startInstallCount && !entries.isEmpty()) {
+          if (installCount == startInstallCount && log.hasStore() && !entries.isEmpty()) {
             submitBatch(entries);
           }
         });

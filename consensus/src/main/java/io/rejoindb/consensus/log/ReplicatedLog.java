@@ -31,6 +31,7 @@ public final class ReplicatedLog implements LogView {
   private long rewriteCount;
 
   private boolean installing;
+  private boolean hasStore;
 
   public ReplicatedLog(ReplicaContext context, LogSummary summary) {
     this.context = context;
@@ -38,6 +39,7 @@ public final class ReplicatedLog implements LogView {
     memberships.addAll(summary.memberships());
     durableIndex = summary.lastIndex();
     commitIndex = summary.appliedIndex();
+    hasStore = summary.hasStore();
   }
 
   @Override
@@ -80,6 +82,11 @@ public final class ReplicatedLog implements LogView {
     return installing;
   }
 
+  /** Returns false from {@link #discardStore} until the next install, across restarts too. */
+  public boolean hasStore() {
+    return hasStore;
+  }
+
   /** Returns the position at {@code index}, or null if that is compacted or beyond the end. */
   public @Nullable LogPosition findPosition(LogIndex index) {
     return terms.findPosition(index);
@@ -107,7 +114,10 @@ public final class ReplicatedLog implements LogView {
    * Appends consecutive entries, in place of any uncommitted ones from the first one's index on.
    */
   public void append(List<LogEntry> entries) {
-    checkInvariant(!installing, "no append during an install", entries.getFirst());
+    checkInvariant(
+        !installing && hasStore,
+        "no append during an install or without a store",
+        entries.getFirst());
     LogIndex previousIndex = entries.getFirst().index().previous();
     if (getLastIndex().isAfter(previousIndex)) {
       truncateAfter(previousIndex);
@@ -217,6 +227,12 @@ public final class ReplicatedLog implements LogView {
     }
   }
 
+  /** Deletes the state machine. The log stays as it is, for votes and recovery reports. */
+  public void discardStore(Runnable onDiscarded) {
+    hasStore = false;
+    context.ports.storage().discardStore(onDiscarded);
+  }
+
   /** Replaces the whole log by that of the staged image. */
   public void install(LogSummary summary, Runnable onInstalled) {
     checkInvariant(
@@ -224,6 +240,7 @@ public final class ReplicatedLog implements LogView {
         "an image holds the committed prefix",
         summary);
     installing = true;
+    hasStore = true;
     rewriteCount++;
     terms = new TermIndex(summary);
     cache.truncateAfter(LogIndex.ZERO);

@@ -90,6 +90,7 @@ public final class DataMember implements MemberBehavior {
     activation.completeActivation();
     log.pruneMemberships();
 
+    imageFetcher.review();
     campaign.review();
     coordinator.review();
     leadership.review();

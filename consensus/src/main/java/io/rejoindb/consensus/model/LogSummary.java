@@ -10,15 +10,17 @@ import java.util.List;
  * @param lastIndex the index of the last entry, or of {@code base}; at least {@code appliedIndex}
  * @param appliedIndex the last entry that the state machine holds, which is committed
  * @param memberships the membership at {@code appliedIndex}, if any, then every later one
+ * @param hasStore false if the state machine was deleted to make room for an image
  */
 public record LogSummary(
     LogPosition base,
     List<LogPosition> termStarts,
     LogIndex lastIndex,
     LogIndex appliedIndex,
-    List<MembershipEntry> memberships) {
+    List<MembershipEntry> memberships,
+    boolean hasStore) {
   public static final LogSummary EMPTY =
-      new LogSummary(LogPosition.ZERO, List.of(), LogIndex.ZERO, LogIndex.ZERO, List.of());
+      new LogSummary(LogPosition.ZERO, List.of(), LogIndex.ZERO, LogIndex.ZERO, List.of(), true);
 
   public LogSummary {
     termStarts = List.copyOf(termStarts);
@@ -32,6 +34,10 @@ public record LogSummary(
               + ", "
               + lastIndex);
     }
+  }
+
+  public LogSummary withoutStore() {
+    return new LogSummary(base, termStarts, lastIndex, appliedIndex, memberships, false);
   }
 
   public LogPosition lastPosition() {

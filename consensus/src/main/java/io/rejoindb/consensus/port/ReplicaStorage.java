@@ -5,7 +5,6 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +39,18 @@ public interface ReplicaStorage {
 
   /**
    * Copies a recent checkpoint of {@code source}'s state machine to a staging area, with the log
-   * that follows it if {@code includeLog}. It replaces any earlier fetch or staged image. The
-   * result is empty if the transfer failed or made no progress for some seconds.
+   * that follows it if {@code includeLog}. It replaces any earlier fetch or staged image.
    */
-  void fetchImage(Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged);
+  void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched);
 
   /** Cancels the fetch or drops the staged image. The core ignores a callback that still runs. */
   void discardImage();
+
+  /**
+   * Deletes the state machine after all earlier applies, to make room for an image. The log and the
+   * durable state stay. The core submits no append or apply until it has installed an image.
+   */
+  void discardStore(Runnable onDiscarded);
 
   /**
    * Atomically replaces the log and the state machine by the staged image, after all earlier writes

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** Decides from the current reports whether this process may start a Prepare. */
 final class Assessor {
   private final ReplicaContext context;
+  private final ReplicatedLog log;
   private final AdmissionState admissionState;
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
 
-  Assessor(ReplicaContext context, AdmissionState admissionState, ImageFetcher imageFetcher) {
+  Assessor(
+      ReplicaContext context,
+      ReplicatedLog log,
+      AdmissionState admissionState,
+      ImageFetcher imageFetcher) {
     this.context = context;
+    this.log = log;
     this.admissionState = admissionState;
     this.imageFetcher = imageFetcher;
     this.precedence = new Precedence(context);
@@ -97,6 +104,14 @@ final class Assessor {
       if (obstacle == null) {
         obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark);
       }
+    }
+    if (obstacle == null && !log.hasStore()) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.BEHIND_WATERMARK,
+          List.of(context.getName()),
+          context.getName()
+              + " deleted its store for a snapshot with later committed entries, but the best log ends at "
+              + log.getLastPosition());
     }
     return obstacle;
   }

@@ -70,7 +70,7 @@ public final class Coordinator {
     this.context = context;
     this.log = log;
     this.announcer = announcer;
-    this.assessor = new Assessor(context, admissionState, imageFetcher);
+    this.assessor = new Assessor(context, log, admissionState, imageFetcher);
     this.forcedRecovery = new ForcedRecovery(context);
     this.onPrepared = onPrepared;
     context.addRoleReset(this::cancelRound);
@@ -91,6 +91,11 @@ public final class Coordinator {
   }
 
   public RequestResult forceRecover() {
+    if (!log.hasStore()) {
+      return RequestResult.reject(
+          context.getName()
+              + " has deleted its store to make room for a snapshot; start it on an empty volume");
+    }
     Evidence evidence = gatherEvidence();
     return evidence == null
         ? RequestResult.reject(context.getName() + " has no log to recover from")

@@ -33,6 +33,11 @@ public final class Follower {
       return;
     }
     LogPosition previous = append.previous();
+    if (!log.hasStore()) {
+      // This hint makes the leader offer a snapshot.
+      link.sendResponse(LogIndex.ZERO, new Message.Mismatch(previous.index(), LogPosition.ZERO));
+      return;
+    }
     if (!log.contains(previous)) {
       if (!isCommittedConflict(previous, append)) {
         LogPosition hint =

@@ -5,24 +5,30 @@ import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.log.TermIndex;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's image and installs it, if it is still an improvement once it has arrived. */
 public final class ImageFetcher {
+  private static final int MAX_SHORTAGE_BACKOFF_EXPONENT = 5;
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final LogApplier applier;
   private @Nullable Peer source;
   private @Nullable Peer failedSource;
   private long retryTime = Timers.LONG_AGO;
+  private long offerDeadline = Timers.NEVER;
+  private int shortageCount;
+  private boolean discardingStore;
 
   public ImageFetcher(ReplicaContext context, ReplicatedLog log, LogApplier applier) {
     this.context = context;
@@ -31,16 +37,27 @@ public final class ImageFetcher {
   }
 
   public boolean isBusy() {
-    return source != null || log.isInstalling();
+    return source != null || discardingStore || log.isInstalling();
   }
 
   public void onSnapshotOffer(Peer sender, Message.SnapshotOffer offer) {
-    boolean needed =
-        offer.base().index().isAfter(log.getCommitIndex()) && !log.contains(offer.base());
+    boolean needed = !log.hasStore() || isMissingFromLog(offer.base());
     if (needed && sender.equals(context.leaderContact.findLeader())) {
       // The leader is known to be reachable; the follower that it names is not.
       fetchImage(
           failedSource == null || failedSource.equals(sender) ? offer.source() : sender, false);
+    }
+  }
+
+  /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
+  public void review() {
+    Peer leader = context.leaderContact.findLeader();
+    if (log.hasStore() || leader == null || isBusy()) {
+      offerDeadline = Timers.NEVER;
+    } else if (offerDeadline == Timers.NEVER) {
+      offerDeadline = Math.max(context.timers.now(), retryTime) + context.timing.electionTimeout();
+    } else if (context.timers.isDue(offerDeadline)) {
+      fetchImage(leader, false);
     }
   }
 
@@ -54,6 +71,7 @@ public final class ImageFetcher {
       return;
     }
     source = peer;
+    offerDeadline = Timers.NEVER;
     context.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());
@@ -63,24 +81,51 @@ public final class ImageFetcher {
         .fetchImage(
             peer,
             includeLog,
-            image -> {
+            result -> {
               if (!context.isStopped()) {
-                onFetched(peer, image, includeLog);
+                onFetched(peer, result, includeLog);
               }
             });
   }
 
-  private void onFetched(Peer peer, Optional<StagedImage> image, boolean includeLog) {
+  private void onFetched(Peer peer, FetchResult result, boolean includeLog) {
     source = null;
     context.timers.requestReview();
-    if (image.isEmpty() || !isInstallable(image.get(), includeLog)) {
-      failedSource = peer;
-      retryTime = context.timers.now() + context.drawBackoff(context.timing.heartbeatInterval());
-      context.ports.storage().discardImage();
-      return;
+    switch (result) {
+      case StagedImage image when isInstallable(image, includeLog) ->
+          installImage(peer, image.log(), includeLog);
+      case FetchResult.NoSpace shortage -> onNoSpace(shortage);
+      default -> {
+        failedSource = peer;
+        retryTime = context.timers.now() + context.drawBackoff(context.timing.heartbeatInterval());
+        context.ports.storage().discardImage();
+      }
     }
+  }
+
+  /**
+   * A log that lacks a committed entry can neither win an election nor be the best in a recovery,
+   * and a majority of the data members holds all that it has committed. So its store may go. The
+   * log stays, because its position and memberships can still keep an older log from recovering.
+   */
+  private void onNoSpace(FetchResult.NoSpace shortage) {
+    if (shortage.fitsOnlyWithoutStore()
+        && acceptsImageOf(shortage.historyId())
+        && isMissingFromLog(shortage.appliedPosition())) {
+      context.emitEvent(ReplicaEvent.Kind.STORE_DISCARDED, shortage.describeShortage());
+      context.resetRoles();
+      discardingStore = true;
+      log.discardStore(() -> discardingStore = false);
+    } else {
+      // Each attempt makes the source flush its store for a checkpoint.
+      int exponent = Math.min(shortageCount++, MAX_SHORTAGE_BACKOFF_EXPONENT);
+      retryTime = context.timers.now() + (context.timing.electionTimeout() << exponent);
+    }
+  }
+
+  private void installImage(Peer peer, LogSummary summary, boolean includeLog) {
     failedSource = null;
-    LogSummary summary = image.get().log();
+    shortageCount = 0;
     context.observeTerm(summary.lastPosition().term());
     context.resetRoles();
     applier.restartAfter(summary.appliedIndex());
@@ -94,11 +139,19 @@ public final class ImageFetcher {
                 "from " + peer + "; the log ends at " + summary.lastPosition()));
   }
 
-  private boolean isInstallable(StagedImage image, boolean includeLog) {
+  private boolean acceptsImageOf(HistoryId historyId) {
     History history = context.getHistory();
-    if (history == null
-        || !history.id().equals(image.historyId())
-        || context.leaderContact.isSelfLeading()) {
+    return history != null
+        && history.id().equals(historyId)
+        && !context.leaderContact.isSelfLeading();
+  }
+
+  private boolean isMissingFromLog(LogPosition committed) {
+    return committed.index().isAfter(log.getCommitIndex()) && !log.contains(committed);
+  }
+
+  private boolean isInstallable(StagedImage image, boolean includeLog) {
+    if (!acceptsImageOf(image.historyId())) {
       return false;
     }
     LogPosition last = image.log().lastPosition();
@@ -108,9 +161,7 @@ public final class ImageFetcher {
           && containsCommittedPrefix(image.log());
     }
     // A log that contains the snapshot may hold acknowledged entries after it, and must stay.
-    return last.index().equals(image.log().appliedIndex())
-        && last.index().isAfter(log.getCommitIndex())
-        && !log.contains(last);
+    return last.index().equals(image.log().appliedIndex()) && isMissingFromLog(last);
   }
 
   private boolean containsCommittedPrefix(LogSummary summary) {

@@ -34,6 +34,8 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     PROVEN,
     LOG_TRUNCATED,
     SNAPSHOT_FETCH_STARTED,
+    /** This process deletes its outdated store, because a snapshot does not fit beside it. */
+    STORE_DISCARDED,
     SNAPSHOT_INSTALLED,
     RECOVERY_WAITING,
     RECOVERY_PREPARE_STARTED,

@@ -8,6 +8,7 @@ import io.rejoindb.server.volume.StorageListener;
 import io.rejoindb.storage.disk.CorruptDataException;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the reports of the storage threads into signals for the main thread. */
 record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
@@ -30,11 +31,11 @@ record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
   }
 
   @Override
-  public void onDiskFullChanged(boolean diskFull) {
+  public void onDiskFullChanged(@Nullable String reason) {
     Phase phase = node.getState().phase();
-    if (diskFull && phase == Phase.RUNNING) {
-      node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, "a write waits for free space");
-    } else if (!diskFull && phase == Phase.DISK_FULL) {
+    if (reason != null && (phase == Phase.RUNNING || phase == Phase.DISK_FULL)) {
+      node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, reason);
+    } else if (reason == null && phase == Phase.DISK_FULL) {
       node.setState(Phase.RUNNING, "");
     }
   }

@@ -1,8 +1,11 @@
 package io.rejoindb.server.volume;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.ImageImport;
 import io.rejoindb.storage.Volume;
@@ -11,7 +14,6 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -53,15 +55,15 @@ final class ImageFetcher implements AutoCloseable {
     return progress;
   }
 
-  void fetchImage(Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+  void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
     cancelFetch();
     Fetch fetch = new Fetch(source, includeLog, connect(source, CONNECT_ATTEMPT_COUNT));
     current = fetch;
     mayHaveAbandonedImage = false;
     executor.execute(() ->
         supervisor.run(() -> {
-          Optional<StagedImage> image = fetch.run();
-          supervisor.deliver(() -> completeFetch(fetch, image, onStaged));
+          FetchResult result = fetch.run();
+          supervisor.deliver(() -> completeFetch(fetch, result, onFetched));
         }));
   }
 
@@ -101,11 +103,10 @@ final class ImageFetcher implements AutoCloseable {
             _ -> connect(source, attemptCount - 1), CONNECT_RETRY_DELAY);
   }
 
-  private void completeFetch(
-      Fetch fetch, Optional<StagedImage> image, Consumer<Optional<StagedImage>> onStaged) {
+  private void completeFetch(Fetch fetch, FetchResult result, Consumer<FetchResult> onFetched) {
     if (!fetch.isCancelled()) {
-      mayHaveAbandonedImage = image.isEmpty();
-      onStaged.accept(image);
+      mayHaveAbandonedImage = !(result instanceof StagedImage);
+      onFetched.accept(result);
     }
   }
 
@@ -141,18 +142,20 @@ final class ImageFetcher implements AutoCloseable {
     }
 
     /** A failure of the peer, the connection or for lack of space ends only this fetch. */
-    Optional<StagedImage> run() throws IOException {
+    FetchResult run() throws IOException {
       progress = new TransferProgress(source.name(), 0, 0);
       try {
-        return Optional.of(stageWithRetries());
-      } catch (ImageUnavailableException | DiskFullException failure) {
-        if (failure instanceof DiskFullException) {
-          volume.discardImage();
-        }
+        return stageWithRetries();
+      } catch (DiskFullException _) {
+        FetchResult.NoSpace shortage =
+            volume.abandonImport(requireNonNull(lastImage).getManifest());
+        supervisor.setImageShortage(shortage);
+        return shortage;
+      } catch (ImageUnavailableException failure) {
         if (!isCancelled()) {
           LOGGER.warn("Cannot fetch an image from {}: {}", source, failure.getMessage());
         }
-        return Optional.empty();
+        return new FetchResult.Failed();
       } finally {
         progress = null;
       }
@@ -201,6 +204,7 @@ final class ImageFetcher implements AutoCloseable {
       try (ExecutorService verifier = BackgroundThreads.createExecutor("image-verifier", 1);
           ImageSource image = openImage();
           ImageImport staging = volume.beginImport(image, verifier)) {
+        supervisor.setImageShortage(null);
         long preparedNanos = System.nanoTime();
         long totalBytes = image.getManifest().sumFileBytes();
         while (staging.copyNext()) {

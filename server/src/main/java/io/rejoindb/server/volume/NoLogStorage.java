@@ -3,10 +3,9 @@ package io.rejoindb.server.volume;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
-import io.rejoindb.consensus.port.StagedImage;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +31,17 @@ public abstract class NoLogStorage implements ReplicaStorage {
   public void retainLog(@Nullable LogIndex firstIndex) {}
 
   @Override
-  public void fetchImage(
-      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+  public void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
     throw createFailure("fetchImage");
   }
 
   @Override
   public void discardImage() {}
+
+  @Override
+  public void discardStore(Runnable onDiscarded) {
+    throw createFailure("discardStore");
+  }
 
   @Override
   public void installImage(Runnable onDurable) {

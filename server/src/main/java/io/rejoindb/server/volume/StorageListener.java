@@ -2,14 +2,17 @@ package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.disk.CorruptDataException;
+import org.jspecify.annotations.Nullable;
 
 /** What the storage tells its host. Every method runs on the core's executor. */
 public interface StorageListener {
   /** The log has dropped the entries up to {@code base}. The host tells the core. */
   void onLogCompacted(LogPosition base);
 
-  /** A write is waiting for free space and is being retried, or none is any longer. */
-  void onDiskFullChanged(boolean diskFull);
+  /**
+   * A write or an image waits for free space or, if {@code reason} is null, none does any longer.
+   */
+  void onDiskFullChanged(@Nullable String reason);
 
   /**
    * The volume's data is corrupt, and no further callback runs. The host drops the core, calls

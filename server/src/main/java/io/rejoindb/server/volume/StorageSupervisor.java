@@ -1,13 +1,16 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Runs volume operations: retries them on a full disk, and stops everything after a failure. */
 final class StorageSupervisor {
@@ -23,6 +26,8 @@ final class StorageSupervisor {
   private final AtomicBoolean stopped = new AtomicBoolean();
   private volatile CompletableFuture<Void> pendingCompletion = new CompletableFuture<>();
   private int waitingOperationCount;
+  private FetchResult.@Nullable NoSpace imageShortage;
+  private @Nullable String reportedReason;
 
   StorageSupervisor(Executor coreExecutor, StorageListener listener) {
     this.coreExecutor = coreExecutor;
@@ -113,12 +118,29 @@ final class StorageSupervisor {
     }
   }
 
+  /** Reports that an image does not fit or, with null, that none waits for space any longer. */
+  synchronized void setImageShortage(FetchResult.@Nullable NoSpace shortage) {
+    imageShortage = shortage;
+    reportDiskFull();
+  }
+
   private synchronized void changeWaitingCount(int change) {
-    boolean wasFull = waitingOperationCount > 0;
     waitingOperationCount += change;
-    boolean full = waitingOperationCount > 0;
-    if (full != wasFull) {
-      deliver(() -> listener.onDiskFullChanged(full));
+    reportDiskFull();
+  }
+
+  private void reportDiskFull() {
+    String reason = findDiskFullReason();
+    if (!Objects.equals(reason, reportedReason)) {
+      reportedReason = reason;
+      deliver(() -> listener.onDiskFullChanged(reason));
     }
+  }
+
+  private @Nullable String findDiskFullReason() {
+    if (imageShortage != null) {
+      return imageShortage.describeShortage();
+    }
+    return waitingOperationCount > 0 ? "a write waits for free space" : null;
   }
 }

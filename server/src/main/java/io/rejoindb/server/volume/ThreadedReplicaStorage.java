@@ -5,13 +5,12 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
-import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,14 +127,26 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
-  public void fetchImage(
-      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
-    fetcher.fetchImage(source, includeLog, onStaged);
+  public void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
+    fetcher.fetchImage(source, includeLog, onFetched);
+    // A former leader may still hold the log that it kept for its peers.
+    scheduleMaintenance();
   }
 
   @Override
   public void discardImage() {
     fetcher.discardImage();
+  }
+
+  @Override
+  public void discardStore(Runnable onDiscarded) {
+    applier.submit(
+        new Task.Action(
+            () -> {
+              volume.discardStore();
+              supervisor.setImageShortage(null);
+            },
+            onDiscarded));
   }
 
   @Override
@@ -198,6 +209,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   private void writeEntries(List<LogEntry> entries) throws IOException {
     metrics.measureSync(() -> volume.appendEntries(entries));
+    // A replica that appends no longer waits for an image.
+    supervisor.setImageShortage(null);
     if (volume.isMaintenanceDue()) {
       scheduleMaintenance();
     }
@@ -236,7 +249,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
         && base.index().isAfter(reportedBase.index())) {
       reportedBase = base;
       listener.onLogCompacted(base);
-      fetcher.discardAbandonedImage();
+      if (volume.getLogSummary().hasStore()) {
+        fetcher.discardAbandonedImage();
+      }
     }
   }
 }

@@ -4,14 +4,13 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
-import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +60,17 @@ final class MemoryStorage implements ReplicaStorage {
   public void retainLog(@Nullable LogIndex firstIndex) {}
 
   @Override
-  public void fetchImage(
-      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
-    coreExecutor.execute(() -> onStaged.accept(Optional.empty()));
+  public void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
+    coreExecutor.execute(() -> onFetched.accept(new FetchResult.Failed()));
   }
 
   @Override
   public void discardImage() {}
+
+  @Override
+  public void discardStore(Runnable onDiscarded) {
+    throw new IllegalStateException("no image lacks space");
+  }
 
   @Override
   public void installImage(Runnable onDurable) {

@@ -48,6 +48,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A threaded storage on a real volume. The test's thread plays the core's thread. */
 final class StorageHarness implements StorageListener, Closeable {
@@ -133,8 +134,8 @@ final class StorageHarness implements StorageListener, Closeable {
   }
 
   @Override
-  public void onDiskFullChanged(boolean diskFull) {
-    notifications.add(diskFull);
+  public void onDiskFullChanged(@Nullable String reason) {
+    notifications.add(reason != null);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk.OpenMode;
@@ -19,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -133,7 +133,7 @@ class ThreadedReplicaStorageTest {
       commit(replica, createEntries(1, 1, 2));
 
       storage.fetchImage(source.peer, false, _ -> completed.add(-1));
-      StagedImage image = fetchImage(source.peer).orElseThrow();
+      StagedImage image = (StagedImage) fetchImage(source.peer);
       storage.installImage(recordCompletion(1));
       storage.discardImage();
       replica.runUntil(() -> !completed.isEmpty());
@@ -150,15 +150,15 @@ class ThreadedReplicaStorageTest {
   void aDiscardedImageStaysForResumingUntilTheLogIsCompacted() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
       commit(source, createEntries(1, 1, 20));
-      assertThat(fetchImage(source.peer)).isPresent();
+      assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
     }
     storage.discardImage();
     Peer gone = new Peer(new MemberName("gone"), replica.peer.process());
-    assertThat(fetchImage(gone)).isEmpty();
+    assertThat(fetchImage(gone)).isInstanceOf(FetchResult.Failed.class);
     assertThat(directory.resolve("replica/data-2/store")).isNotEmptyDirectory();
     commitUntilCompacted();
     // A fetch runs on the same thread, after the deletion.
-    assertThat(fetchImage(gone)).isEmpty();
+    assertThat(fetchImage(gone)).isInstanceOf(FetchResult.Failed.class);
     assertThat(directory.resolve("replica/data-2")).doesNotExist();
   }
 
@@ -166,7 +166,7 @@ class ThreadedReplicaStorageTest {
   void aFetchFromADeadPeerFailsWithoutStoppingTheStorage() throws Exception {
     StorageHarness source = new StorageHarness(directory, "source");
     source.close();
-    assertThat(fetchImage(source.peer)).isEmpty();
+    assertThat(fetchImage(source.peer)).isInstanceOf(FetchResult.Failed.class);
     commit(replica, createEntries(1, 1, 1));
     assertThat(replica.notifications).isEmpty();
   }
@@ -184,14 +184,14 @@ class ThreadedReplicaStorageTest {
       try (DiskFile file = source.disk.open("data-1/store/" + table, OpenMode.WRITE)) {
         file.write(ByteBuffer.allocate(8).putLong(0, 0x0123456789abcdefL), 4);
       }
-      assertThat(fetchImage(source.peer)).isEmpty();
+      assertThat(fetchImage(source.peer)).isInstanceOf(FetchResult.Failed.class);
       source.runUntil(
           () -> source.notifications.stream().anyMatch(CorruptDataException.class::isInstance));
       assertThat(replica.notifications).isEmpty();
     }
   }
 
-  private Optional<StagedImage> fetchImage(Peer source) throws InterruptedException {
+  private FetchResult fetchImage(Peer source) throws InterruptedException {
     return replica.await(result -> storage.fetchImage(source, true, result));
   }
 

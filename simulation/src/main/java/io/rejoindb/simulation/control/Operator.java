@@ -62,11 +62,16 @@ public final class Operator {
 
   /**
    * Sends {@code force-recover} to the data member with the most up-to-date log, and returns false
-   * if no member has a log.
+   * if no member has a log. A member without a store rejects it, and gets an empty volume.
    */
   public boolean forceRecover() {
     Optional<CoreHost> best = findMostUpToDateCore();
-    best.ifPresent(core -> sendRequest(core, "force-recover", Replica::forceRecover));
+    best.ifPresent(core -> {
+      sendRequest(core, "force-recover", Replica::forceRecover);
+      if (!core.getStorage().hasStore()) {
+        restartOnEmptyVolume(core.getProcess());
+      }
+    });
     return best.isPresent();
   }
 
@@ -82,9 +87,7 @@ public final class Operator {
       CoreHost core = process.getCore();
       History history = core == null ? null : core.getStorage().getHistory();
       if (best != null && history != null && history.isUnrelatedTo(best)) {
-        process.crash(ExitCause.KILLED);
-        scheduler.start(process.getMember(), cluster.createVolume());
-        scheduler.publishAddress(process.getMember());
+        restartOnEmptyVolume(process);
         detached = true;
       }
     }
@@ -124,6 +127,12 @@ public final class Operator {
           "replace-member " + oldMember + " " + newMember,
           replica -> replica.replaceMember(oldMember.name(), newMember.name()));
     }
+  }
+
+  private void restartOnEmptyVolume(ReplicaProcess process) {
+    process.crash(ExitCause.KILLED);
+    scheduler.start(process.getMember(), cluster.createVolume());
+    scheduler.publishAddress(process.getMember());
   }
 
   private @Nullable History findBestHistory() {

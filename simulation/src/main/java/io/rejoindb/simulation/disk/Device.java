@@ -10,6 +10,7 @@ import java.util.TreeMap;
 public final class Device {
   private final DirectoryInode root;
   private boolean full;
+  private long storeCapacityBytes = Long.MAX_VALUE;
 
   /** Creates an empty device. */
   public Device() {
@@ -44,6 +45,27 @@ public final class Device {
     var file = random.drawElement(List.copyOf(files.entrySet()));
     file.getValue().flipBit(random);
     return Optional.of(file.getKey());
+  }
+
+  /** Returns the size of the files of all stores: in use, staged and set aside. */
+  public long sumStoreBytes() {
+    TreeMap<String, FileInode> files = new TreeMap<>();
+    root.collectFiles("", files);
+    files.keySet().removeIf(path -> !path.contains("/store/"));
+    return files.values().stream().mapToLong(FileInode::getLength).sum();
+  }
+
+  /**
+   * Makes the device report as free what the stores leave of {@code capacityBytes}. No write fails.
+   */
+  public void setStoreCapacity(long capacityBytes) {
+    storeCapacityBytes = capacityBytes;
+  }
+
+  long getAvailableBytes() {
+    return storeCapacityBytes == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(0, storeCapacityBytes - sumStoreBytes());
   }
 
   public boolean isFull() {

@@ -107,6 +107,11 @@ public final class SimulatedDisk implements Disk {
     getDirectory(directory).sync();
   }
 
+  @Override
+  public long getAvailableBytes() {
+    return device.getAvailableBytes();
+  }
+
   private void createEntry(String path, Inode inode) throws IOException {
     DirectoryInode parent = getDirectory(getParentPath(path));
     checkSpace(path);

@@ -189,6 +189,7 @@ public final class FaultInjector implements Observer {
       case ADDRESS_CHANGE -> processFaults.changeAddress(member);
       case START_ON_LOCKED_VOLUME -> processFaults.startOnLockedVolume(member);
       case FAILED_FSYNC -> volumeFaults.failSync(target);
+      case SMALL_DISK -> volumeFaults.shrinkDisk(target);
       case FULL_DISK -> volumeFaults.fillDisk(target);
       case HUNG_DISK -> volumeFaults.hangDisk(target);
       case ISOLATE -> networkFaults.isolate(target);

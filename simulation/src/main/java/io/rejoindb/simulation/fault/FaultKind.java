@@ -32,6 +32,8 @@ public enum FaultKind {
   BIT_FLIP(2),
   FAILED_FSYNC(1),
   FULL_DISK(1),
+  /** A member falls behind on a disk that has no room for a snapshot beside its store. */
+  SMALL_DISK(4),
   HUNG_DISK(1),
 
   ISOLATE(4),

@@ -107,6 +107,16 @@ final class VolumeFaults {
     context.scheduleUndo(2 * context.drawDuration(), () -> device.setFull(false));
   }
 
+  void shrinkDisk(ReplicaProcess process) {
+    SimulatedVolume volume = process.getVolume();
+    volume.limitCapacity(random.nextDouble(0.8, 2), cluster.getSettings().storage());
+    long isolationDuration = context.drawDuration();
+    networkFaults.isolateWithOthers(process, isolationDuration);
+    context.scheduleUndo(
+        isolationDuration + context.drawLongDuration(),
+        () -> volume.getDevice().setStoreCapacity(Long.MAX_VALUE));
+  }
+
   void hangDisk(ReplicaProcess process) {
     process.setDiskHung(true);
     context.scheduleUndo(2 * context.drawDuration(), () -> process.setDiskHung(false));

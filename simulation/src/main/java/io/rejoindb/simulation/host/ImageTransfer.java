@@ -4,13 +4,13 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.ImageImport;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class ImageTransfer {
   private final CoreHost receiver;
   private final RequestQueue queue;
   private final Volume volume;
-  private final Consumer<Optional<StagedImage>> onStaged;
+  private final Consumer<FetchResult> onFetched;
   private @Nullable RemoteImage source;
   private @Nullable ImageImport staging;
   private boolean cancelled;
@@ -32,12 +32,12 @@ final class ImageTransfer {
       CoreHost receiver,
       RequestQueue queue,
       Volume volume,
-      Consumer<Optional<StagedImage>> onStaged) {
+      Consumer<FetchResult> onFetched) {
     this.cluster = cluster;
     this.receiver = receiver;
     this.queue = queue;
     this.volume = volume;
-    this.onStaged = onStaged;
+    this.onFetched = onFetched;
   }
 
   void start(Peer peer, boolean includeLog) {
@@ -64,7 +64,7 @@ final class ImageTransfer {
       StagedImage image = current.finish();
       current.close();
       cancel();
-      receiver.deliver(_ -> onStaged.accept(Optional.of(image)));
+      receiver.deliver(_ -> onFetched.accept(image));
     }
   }
 
@@ -74,19 +74,19 @@ final class ImageTransfer {
         if (!cancelled) {
           step.run();
         }
-      } catch (ImageUnavailableException | DiskFullException failure) {
-        reportFailure(failure);
+      } catch (DiskFullException full) {
+        reportFailure(full, volume.abandonImport(requireNonNull(source).getManifest()));
+      } catch (ImageUnavailableException failure) {
+        reportFailure(failure, new FetchResult.Failed());
       }
     });
   }
 
-  private void reportFailure(IOException failure) {
+  private void reportFailure(IOException failure, FetchResult result) {
     cancel();
     cluster.getEnvironment().counters().increment(RarePath.IMAGE_FETCH_FAILED);
     receiver.recordDecision(() -> "image fetch fails: " + failure.getMessage());
     long delay = cluster.getEnvironment().random().drawLogUniform(MILLISECOND, MAX_FAILURE_DELAY);
-    receiver
-        .getProcess()
-        .schedule(delay, () -> receiver.deliver(_ -> onStaged.accept(Optional.empty())));
+    receiver.getProcess().schedule(delay, () -> receiver.deliver(_ -> onFetched.accept(result)));
   }
 }

@@ -12,12 +12,11 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
-import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.Volume;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +62,10 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   public LogIndex getDurableIndex() {
     return durableIndex;
+  }
+
+  public boolean hasStore() {
+    return access.getLogSummary().hasStore();
   }
 
   VolumeAccess getAccess() {
@@ -149,10 +152,9 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   @Override
-  public void fetchImage(
-      Peer source, boolean includeLog, Consumer<Optional<StagedImage>> onStaged) {
+  public void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
     cancelTransfer();
-    transfer = new ImageTransfer(cluster, core, background, getVolume(), onStaged);
+    transfer = new ImageTransfer(cluster, core, background, getVolume(), onFetched);
     transfer.start(source, includeLog);
   }
 
@@ -162,6 +164,14 @@ public final class SimulatedStorage implements ReplicaStorage {
     if (access instanceof VolumeAccess.Data data) {
       background.submit(data.volume()::discardImage);
     }
+  }
+
+  @Override
+  public void discardStore(Runnable onDiscarded) {
+    applies.submit(() -> {
+      getVolume().discardStore();
+      core.deliver(_ -> onDiscarded.run());
+    });
   }
 
   @Override
@@ -211,7 +221,7 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   private void reportStore(@Nullable History storeHistory) {
-    if (storeHistory != null && access instanceof VolumeAccess.Data data) {
+    if (storeHistory != null && hasStore() && access instanceof VolumeAccess.Data data) {
       HashChainStore store = data.stores().getCurrent();
       LogIndex index = store.getAppliedState().position().index();
       cluster.notifyObservers(

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.host;
 
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,13 @@ public final class SimulatedVolume {
   public Optional<String> corrupt(SeededRandom random) {
     endLineage();
     return device.flipBit(random);
+  }
+
+  /** Leaves room for {@code storeCount} stores of the present size, beyond an import's reserve. */
+  public void limitCapacity(double storeCount, StorageOptions options) {
+    long storeBytes = device.sumStoreBytes();
+    device.setStoreCapacity(
+        (long) (storeCount * storeBytes) + options.computeReserveBytes(storeBytes));
   }
 
   void addDonor(CoreLauncher donor) {

@@ -27,6 +27,10 @@ public enum Scenario {
   REUNITE_ZOMBIES_WITH_PREPARED_MEMBER(5, 0, RecoveryScenarios::reuniteZombiesWithPreparedMember),
   ANSWER_WITH_SUPERSEDED_PROCESS(5, 0, RecoveryScenarios::answerWithSupersededProcess),
   CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
+  WIPE_TWO_BESIDE_DISCARDED_STORES(5, 0, SmallDiskScenarios::wipeTwoBesideDiscardedStores),
+  ROLL_BACK_TWO_BESIDE_DISCARDED_STORE(5, 0, SmallDiskScenarios::rollBackTwoBesideDiscardedStore),
+  ROLL_BACK_THREE_BESIDE_DISCARDED_STORES(
+      5, 0, SmallDiskScenarios::rollBackThreeBesideDiscardedStores),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
   RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),

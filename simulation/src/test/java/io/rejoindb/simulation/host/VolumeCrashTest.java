@@ -70,6 +70,9 @@ class VolumeCrashTest {
     void useVolume(SimulatedDisk disk) throws IOException {
       Volume volume = Volume.open(disk, OWNER, STORES, CrashingDevice.OPTIONS, random);
       checkContents(volume);
+      if (!volume.getLogSummary().hasStore()) {
+        installImage(disk, volume);
+      }
       while (true) {
         int operation = random.nextInt(40);
         if (operation < 20) {
@@ -87,6 +90,9 @@ class VolumeCrashTest {
         } else if (operation < 38) {
           device.runWithFaults(disk, volume::runMaintenance);
         } else if (operation < 39) {
+          if (random.nextBoolean()) {
+            change(disk, acknowledged, volume::discardStore);
+          }
           installImage(disk, volume);
         } else if (random.drawChance(0.2)) {
           change(disk, new Contents(acknowledged.term, List.of()), volume::setDataAside);

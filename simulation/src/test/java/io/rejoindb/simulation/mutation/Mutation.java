@@ -124,6 +124,12 @@ enum Mutation {
             disk.syncDirectory(Disk.ROOT);
             root.switchToStagedData();
           """)),
+  LOG_DISCARDED_WITH_STORE(
+      Scenario.ROLL_BACK_TWO_BESIDE_DISCARDED_STORE,
+      new Patch(
+          "storage.Volume",
+          "previous.store().close();",
+          "previous.store().close(); root.setDataAside();")),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(

@@ -55,7 +55,7 @@ public interface Disk {
   /** Makes the names in {@code directory} durable. */
   void syncDirectory(String directory) throws IOException;
 
-  /** Returns the free space. It only guides what is kept, so a disk need not know it. */
+  /** Returns the free space. It only guides what is kept and copied, so a disk need not know it. */
   default long getAvailableBytes() {
     return Long.MAX_VALUE;
   }

@@ -64,6 +64,13 @@ public final class CheckpointCopier {
     return completedBytes;
   }
 
+  /** Returns by how much the directory has yet to grow, counting the current file as unstarted. */
+  public long sumMissingBytes() {
+    return files.subList(fileIndex, files.size()).stream()
+        .mapToLong(file -> file.sizeBytes() - localSizes.getOrDefault(file.name(), 0L))
+        .sum();
+  }
+
   public long getTransferredBytes() {
     return transferredBytes;
   }
