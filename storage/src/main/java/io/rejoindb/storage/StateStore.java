@@ -59,7 +59,10 @@ public interface StateStore extends Closeable {
   /** Returns roughly the size of a checkpoint. */
   long getSizeBytes() throws IOException;
 
-  /** Starts to make everything applied so far durable. It need not wait for that. */
+  /**
+   * Starts to make everything applied so far durable. It need not wait for that, and may ignore the
+   * request while it is busy.
+   */
   void requestFlush() throws IOException;
 
   /**

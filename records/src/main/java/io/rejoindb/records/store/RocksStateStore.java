@@ -21,6 +21,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /** The applied state, in RocksDB. Its write-ahead log is off: the consensus log takes that role. */
@@ -237,9 +238,16 @@ public final class RocksStateStore implements StateStore {
   public void requestFlush() throws IOException {
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-      database.flush(flushOptions);
+      // Requests repeat until the flush ends. Each would take a memtable, and the last stop all
+      // writes.
+      if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
+        database.flush(flushOptions);
+      }
     } catch (RocksDBException failure) {
-      throw RocksFailures.translate(failure);
+      // RocksDB rejects the request while it has stopped writes for a compaction backlog.
+      if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.TryAgain) {
+        throw RocksFailures.translate(failure);
+      }
     }
   }
 

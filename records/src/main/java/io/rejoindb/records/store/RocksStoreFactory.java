@@ -17,6 +17,23 @@ import org.rocksdb.SstFileReader;
 
 /** Opens and checks RocksDB stores on a {@link LocalDisk}. */
 public final class RocksStoreFactory implements StateStore.Factory {
+  static final StoreListener OFFLINE_LISTENER =
+      new StoreListener() {
+        @Override
+        public void onOpened(RocksStateStore store) {}
+
+        @Override
+        public void onApplied() {}
+
+        @Override
+        public void onClosing() {}
+
+        @Override
+        public void onFailure(RuntimeException failure) {
+          throw failure;
+        }
+      };
+
   private static final long VERIFY_CACHE_BYTES = 4 << 20;
 
   private final long blockCacheBytes;
@@ -31,24 +48,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
 
   /** Creates a factory for tools that open or verify a store but serve no clients from it. */
   public static RocksStoreFactory createOffline() {
-    return new RocksStoreFactory(
-        VERIFY_CACHE_BYTES,
-        0,
-        new StoreListener() {
-          @Override
-          public void onOpened(RocksStateStore store) {}
-
-          @Override
-          public void onApplied() {}
-
-          @Override
-          public void onClosing() {}
-
-          @Override
-          public void onFailure(RuntimeException failure) {
-            throw failure;
-          }
-        });
+    return new RocksStoreFactory(VERIFY_CACHE_BYTES, 0, OFFLINE_LISTENER);
   }
 
   /** Does the one-time work of the first {@link #open} ahead of it. */
