@@ -1,0 +1,88 @@
+#!/usr/bin/env bash
+# Usage: dense-site.sh OUTPUT_DIRECTORY GROUP_COUNT
+# Runs a whole site on this machine in the dense profile, under a light, checked load. Measures what
+# each replica uses once the leaders have settled, and then kills and restarts every process.
+# Prints a JSON report. The logs stay in OUTPUT_DIRECTORY, which must be new. See docs/scale.md.
+# Environment: MACHINE_COUNT (12), BASE_PORT (12000), SITE_LAUNCHER (this checkout's).
+. "$(dirname "$0")/loopback-site.sh"
+
+group_count=${2:?expected OUTPUT_DIRECTORY GROUP_COUNT}
+readonly THREADS_PER_GROUP=110 MIB_PER_GROUP=320 USAGE_SECONDS=30 SETTLE_SECONDS=30
+server_java_options="-XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:ActiveProcessorCount=2
+  -XX:-AOTReplayTraining -XX:TrimNativeHeapInterval=0 -XX:NewSize=8m -Xms16m -Xmx128m $server_java_options"
+
+# Usage: require_capacity RESOURCE AVAILABLE_AMOUNT AMOUNT_PER_GROUP
+require_capacity() {
+  if ((group_count * $3 > $2)); then
+    echo "$group_count groups need about $((group_count * $3)) $1, but $2 are available" >&2
+    exit 2
+  fi
+}
+
+wait_until_settled() {
+  local previous_count=-1 count
+  while count=$(count_moves) && ((count != previous_count)); do
+    previous_count=$count
+    sleep $SETTLE_SECONDS
+  done
+}
+
+# Usage: start_load NAME START_TIME SECONDS
+start_load() {
+  run_rejoindb bench --start-at "$(date --utc --date "@$2" +%FT%TZ)" --duration "$3s" \
+    --writes-per-second $((2 * group_count)) --reads-per-second $((8 * group_count)) \
+    --keys-per-group 100 --json >"$1.json" 2>"$1.log" &
+}
+
+summarize() {
+  python3 "$root/benchmarks/site/summarize.py" "$@"
+}
+
+require_capacity "threads (kernel.pid_max)" \
+  $(($(</proc/sys/kernel/pid_max) - $(awk -F '[ /]' '{ print $5 }' /proc/loadavg))) $THREADS_PER_GROUP
+require_capacity "MiB of memory" "$(awk '/MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)" $MIB_PER_GROUP
+
+create_site "$1" "$group_count" "${MACHINE_COUNT:-12}"
+cd "$output_directory"
+sed --in-place --regexp-extended '
+  s/^# (heartbeat_interval) = .*/\1 = "250ms"/
+  s/^# (election_timeout) = .*/\1 = "1500ms"/
+  s/^# (warm_up) = .*/\1 = false/
+  s/^# (block_cache_size) = .*/\1 = "4MiB"/' "$SITE_CONFIG"
+
+start_time=$EPOCHSECONDS
+run_on_all start
+run_rejoindb init --request-timeout 10s >init.log 2>&1
+init_seconds=$((EPOCHSECONDS - start_time))
+wait_until_healthy
+initial_spread=$(get_spread)
+wait_until_settled
+initial_move_count=$(count_moves)
+
+usage_time=$((EPOCHSECONDS + 30))
+start_load steady $usage_time $((USAGE_SECONDS + 5))
+run_on_all usage --duration 1 # A process's first metrics request loads classes.
+run_on_all usage --at $usage_time --duration $USAGE_SECONDS
+wait $!
+summarize usage logs/*.usage >"$group_count.json"
+
+get_status >before.json
+kill_time=$((EPOCHSECONDS + 10))
+start_load restart $kill_time $((20 + group_count / 4))
+sleep $((kill_time + 2 - EPOCHSECONDS))
+run_on_all kill
+start_time=$EPOCHREALTIME
+run_on_all start
+wait $!
+wait_until_healthy
+wait_until_settled
+get_status >after.json
+summarize recovery before.json after.json restart.json --at "$start_time" >recovery.json
+
+jq --slurp --compact-output "{
+  group_count: $group_count,
+  init: {seconds: $init_seconds, leader_counts: $initial_spread, move_count: $initial_move_count},
+  usage: .[0] | {process_count, process_cores, replica: .replica | map_values(.mean)},
+  steady: .[1] | {write_p99_ms, read_p99_ms, failed_request_count, violation_count},
+  restart: (.[2] + {violation_count: .[3].violation_count, move_count: $(($(count_moves) - initial_move_count))})
+}" "$group_count.json" steady.json recovery.json restart.json
