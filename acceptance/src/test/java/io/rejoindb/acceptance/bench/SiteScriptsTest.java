@@ -1,0 +1,130 @@
+package io.rejoindb.acceptance.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs the events of {@code benchmarks/site} on one group and its witness. */
+class SiteScriptsTest {
+  private static final Path SCRIPTS = Cli.ROOT.resolve("benchmarks/site");
+
+  /** Damages exactly one member of five. This seed rolls it back instead of emptying it. */
+  private static final String DAMAGE_OPTIONS = " --seed 0 --damaged-share 0.2";
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  private LocalCluster cluster;
+  private Path stateDirectory;
+
+  @Test
+  void eventsHaveTheirEffectsAndKeepTheData() throws Exception {
+    ExternalPrograms.requireOnPath("python3");
+    cluster = clusters.create(Clusters.createLayout(1, 1), 0, Clusters.STABLE_LEADER);
+    stateDirectory = clusters.createDirectory();
+    clusters.closeLater(() -> runCommand("kill"));
+
+    runCommand("start");
+    cluster.initialize();
+    runCommand("save-volumes" + DAMAGE_OPTIONS);
+    runCommand("load-data --data-mib 1");
+
+    verifyUsage();
+    verifyRollingRestart();
+    verifyEmptyRejoin();
+    verifyOrderedColdRestart();
+
+    JsonObject check = summarize("checks", runCommand("check-data --data-mib 1"));
+    assertThat(check.get("read_back_key_count").getAsInt()).isEqualTo(32);
+    assertThat(check.get("violation_count").getAsInt()).isZero();
+  }
+
+  private void verifyUsage() throws Exception {
+    JsonObject usage = summarize("usage", runCommand("usage --duration 0.5"));
+
+    assertThat(usage.get("process_count").getAsInt()).isEqualTo(6);
+    JsonObject leader = usage.getAsJsonObject("leader");
+    assertThat(leader.getAsJsonObject("memory_mib").get("mean").getAsInt()).isPositive();
+    assertThat(leader.getAsJsonObject("socket_count").get("mean").getAsInt())
+        .as("three listeners and five peers")
+        .isGreaterThanOrEqualTo(8);
+  }
+
+  private void verifyRollingRestart() throws Exception {
+    assertActions(
+        "rolling-restart --round-interval 3 --killed-share 0.3" + DAMAGE_OPTIONS,
+        "{SIGTERM: 4, SIGKILL: 2, roll-back: 1, start: 6, ready: 6}");
+  }
+
+  private void verifyEmptyRejoin() throws Exception {
+    assertActions("rejoin-empty orders-0-1", "{SIGTERM: 1, wipe: 1, start: 1, ready: 1}");
+  }
+
+  private void verifyOrderedColdRestart() throws Exception {
+    runCommand("kill");
+    cluster.waitUntil(new GroupId(0), group -> !group.available());
+
+    assertActions("start --ordered", "{start: 6}");
+
+    assertThat(Files.readString(getActionLog()))
+        .containsSubsequence("orders-0-0", "orders-0-1", "orders-0-2", "orders-0-3", "orders-0-4");
+  }
+
+  /** Asserts how often {@code commandLine} takes each action, and that every member rejoins. */
+  private void assertActions(String commandLine, String expectedCounts) throws Exception {
+    Files.delete(getActionLog());
+    runCommand(commandLine);
+    assertThat(summarize("actions", getActionLog()).get("action_counts"))
+        .isEqualTo(JsonParser.parseString(expectedCounts));
+    cluster.waitUntilHealthy();
+  }
+
+  private Path getActionLog() {
+    return stateDirectory.resolve("actions.log");
+  }
+
+  /** Returns the file that holds the command's output. */
+  private Path runCommand(String commandLine) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ", -1)));
+    arguments.add("--launcher=" + Cli.getLauncher().script());
+    arguments.add("--config=" + cluster.getOptions().directory().resolve(ClusterConfig.FILE_NAME));
+    arguments.add("--host=127.0.0.1");
+    arguments.add("--volumes=" + stateDirectory.resolve("volumes"));
+    arguments.add("--state=" + stateDirectory);
+    return runPython(SCRIPTS, arguments);
+  }
+
+  private JsonObject summarize(String summary, Path file) throws Exception {
+    Path outputFile = runPython(SCRIPTS.resolve("summarize.py"), List.of(summary, file.toString()));
+    return JsonParser.parseString(Files.readString(outputFile)).getAsJsonObject();
+  }
+
+  private Path runPython(Path script, List<String> scriptArguments) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of("-B", script.toString()));
+    arguments.addAll(scriptArguments);
+    Path outputFile = clusters.createDirectory().resolve("output");
+    Path errorFile = outputFile.resolveSibling("errors");
+    Process process =
+        new Launcher(Path.of("python3")).startProcess(arguments, outputFile, errorFile);
+    try {
+      assertThat(process.waitFor(LocalCluster.TIMEOUT)).as("exit of %s", arguments).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(process.exitValue()).as(Files.readString(errorFile)).isZero();
+    return outputFile;
+  }
+}
