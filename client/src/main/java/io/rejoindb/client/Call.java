@@ -20,7 +20,11 @@ final class Call<T> implements Request {
   final Command<T> command;
   final int slot;
   final long deadlineNanos;
+  private final long startNanos = System.nanoTime();
   private final Callback<? super T> callback;
+
+  /** Null until the call is admitted. */
+  private @Nullable LoadShedder shedder;
 
   private @Nullable GroupRouter router;
   private byte @Nullable [] token;
@@ -30,12 +34,39 @@ final class Call<T> implements Request {
   private boolean hasAmbiguousAttempt;
   private boolean isDone;
 
-  Call(Command<T> command, Callback<? super T> callback, long deadlineNanos) {
+  Call(Command<T> command, Callback<? super T> callback, long timeoutNanos) {
     this.command = command;
     this.callback = callback;
-    this.deadlineNanos = deadlineNanos;
+    this.deadlineNanos = startNanos + timeoutNanos;
     this.slot = command.computeSlot();
     this.token = command.token;
+  }
+
+  TrafficClass getTrafficClass() {
+    return TrafficClass.selectTrafficClass(command);
+  }
+
+  boolean isAdmitted() {
+    return shedder != null;
+  }
+
+  boolean tryAdmit(LoadShedder groupShedder) {
+    if (groupShedder.tryAdmit(getTrafficClass())) {
+      shedder = groupShedder;
+    }
+    return isAdmitted();
+  }
+
+  /** Fails a call that {@code groupShedder} did not admit. */
+  void refuse(LoadShedder groupShedder) {
+    fail(groupShedder.recordRefusal(getTrafficClass()), null);
+  }
+
+  /** Fails the call if it has never been sent and its shedder is above its limit. */
+  void shedIfUnsent() {
+    if (!isInFlight && failedAttemptCount == 0 && getShedder().isAboveLimit(getTrafficClass())) {
+      fail(LoadShedder.REASON, null);
+    }
   }
 
   void setRouter(GroupRouter router) {
@@ -72,15 +103,21 @@ final class Call<T> implements Request {
   @Override
   public void onReply(Connection connection, Reply reply) {
     isInFlight = false;
-    if (isDone) {
+    if (reply instanceof Reply.SimpleError error) {
+      if (!isDone) {
+        onErrorReply(connection, error);
+      }
       return;
     }
-    if (reply instanceof Reply.SimpleError error) {
-      onErrorReply(connection, error);
-    } else {
+    recordAnswer();
+    if (!isDone) {
       getRouter().onCallSucceeded();
       succeed(reply);
     }
+  }
+
+  private void recordAnswer() {
+    getShedder().getBacklog(getTrafficClass()).recordAnswer(System.nanoTime() - startNanos);
   }
 
   private void onErrorReply(Connection connection, Reply.SimpleError error) {
@@ -101,10 +138,15 @@ final class Call<T> implements Request {
       case "WRONGTYPE", "TXNABORT" -> {
         // The command ran. With a token this is the result of its only run.
         hasAmbiguousAttempt = false;
-        fail(new ErrorReplyException(error));
+        onFinalError(error);
       }
-      default -> fail(new ErrorReplyException(error));
+      default -> onFinalError(error);
     }
+  }
+
+  private void onFinalError(Reply.SimpleError error) {
+    recordAnswer();
+    fail(new ErrorReplyException(error));
   }
 
   @Override
@@ -181,11 +223,18 @@ final class Call<T> implements Request {
       return;
     }
     isDone = true;
+    if (shedder != null) {
+      shedder.getBacklog(getTrafficClass()).removeCall();
+    }
     try {
       notification.run();
     } catch (RuntimeException e) {
       LOGGER.log(Level.WARNING, "the callback of " + command + " threw an exception", e);
     }
+  }
+
+  private LoadShedder getShedder() {
+    return Objects.requireNonNull(shedder);
   }
 
   private GroupRouter getRouter() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,20 @@ final class Dispatcher {
   private static final int MAX_CALLS_PER_PASS = 1_024;
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Set during an inline refusal, so that a callback that submits again does not recurse. */
+  private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
+
   private final IoContext context;
+  private final Supplier<LoadShedder> shedderFactory;
   private final TopologyLoader topologyLoader;
   private final ProbeDelay probeDelay = new ProbeDelay(System.nanoTime());
   private final List<GroupRouter> routers = new ArrayList<>();
   private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
   private final CallQueue awaitingTopology;
   private final Runnable drainTask = this::drainInbox;
+
+  /** Publishes {@code routersBySlot}, which does not change afterwards, to submitting threads. */
+  private volatile boolean hasTopology;
 
   /** No call has an earlier deadline, so ticks before it need not visit the calls. */
   private long nextDeadlineScanNanos = System.nanoTime();
@@ -34,8 +42,9 @@ final class Dispatcher {
   private final ArrayDeque<Call<?>> inbox = new ArrayDeque<>();
   private boolean isClosed;
 
-  Dispatcher(IoContext context) {
+  Dispatcher(IoContext context, Supplier<LoadShedder> shedderFactory) {
     this.context = context;
+    this.shedderFactory = shedderFactory;
     this.topologyLoader = new TopologyLoader(context, this::onTopologyLoaded);
     this.awaitingTopology = new CallQueue(context.settings().maxQueuedCalls());
   }
@@ -44,11 +53,33 @@ final class Dispatcher {
     return context.eventLoop().inEventLoop();
   }
 
-  /** Thread-safe. Only the first call of a batch wakes the I/O thread. */
-  void submit(Call<?> call) {
+  /**
+   * Thread-safe. If {@code call} is not admitted, it fails on the calling thread if {@code
+   * canRefuseInline}, which costs the I/O thread nothing. Otherwise the I/O thread decides again.
+   */
+  void submit(Call<?> call, boolean canRefuseInline) {
+    if (hasTopology && !call.tryAdmit(getShedder(call)) && canRefuseInline && !IS_REFUSING.get()) {
+
+      IS_REFUSING.set(true);
+      try {
+        call.refuse(getShedder(call));
+      } finally {
+        IS_REFUSING.set(false);
+      }
+    } else {
+      addToInbox(call);
+    }
+  }
+
+  private LoadShedder getShedder(Call<?> call) {
+    return routersBySlot[call.slot].shedder;
+  }
+
+  /** Only the first call of a batch wakes the I/O thread. */
+  private void addToInbox(Call<?> call) {
     String rejection;
     synchronized (inboxLock) {
-      if (!isClosed && inbox.size() < context.settings().maxQueuedCalls()) {
+      if (!isClosed && (call.isAdmitted() || inbox.size() < context.settings().maxQueuedCalls())) {
         inbox.add(call);
         if (inbox.size() == 1) {
           context.eventLoop().execute(drainTask);
@@ -103,23 +134,32 @@ final class Dispatcher {
   }
 
   private void route(Call<?> call) {
-    if (routers.isEmpty()) {
+    if (!hasTopology) {
       awaitingTopology.addOrFail(call);
       topologyLoader.requestLoad();
-    } else {
+    } else if (call.isAdmitted() || call.tryAdmit(getShedder(call))) {
       routersBySlot[call.slot].route(call);
+    } else {
+      call.refuse(getShedder(call));
     }
   }
 
   private void onTopologyLoaded(List<GroupLayout> groups) {
-    if (routers.isEmpty()) {
+    if (!hasTopology) {
       for (GroupLayout group : groups) {
         GroupRouter router =
             new GroupRouter(
-                context, routers.size(), groups.size(), group, topologyLoader, probeDelay);
+                context,
+                routers.size(),
+                groups.size(),
+                group,
+                topologyLoader,
+                probeDelay,
+                shedderFactory.get());
         routers.add(router);
         Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);
       }
+      hasTopology = true;
       awaitingTopology.drainTo(this::route);
     }
     for (GroupLayout group : groups) {

@@ -1,10 +1,8 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
-import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,6 +28,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
   final TokenGenerator tokenGenerator = new TokenGenerator();
+  final LoadShedder shedder;
 
   private final IoContext context;
   private final int groupId;
@@ -40,7 +39,6 @@ final class GroupRouter implements LeaderSearch.Listener {
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
   private final CallQueue inBackoff;
-  private final Map<TrafficClass, LoadShedder> shedders = new EnumMap<>(TrafficClass.class);
 
   /** Least recently reported first. */
   private final Set<ServerAddress> members = new LinkedHashSet<>();
@@ -58,7 +56,8 @@ final class GroupRouter implements LeaderSearch.Listener {
       int groupCount,
       GroupLayout layout,
       TopologyLoader topologyLoader,
-      ProbeDelay probeDelay) {
+      ProbeDelay probeDelay,
+      LoadShedder shedder) {
     this.context = context;
     this.groupId = groupId;
     this.watermarkIntervalNanos =
@@ -69,6 +68,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
     this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
     this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
+    this.shedder = shedder;
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }
 
@@ -88,20 +88,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearch();
       return;
     }
-    TrafficClass trafficClass = TrafficClass.selectTrafficClass(call.command);
-    Connection connection = connections.getOrOpen(trafficClass, leader);
-    LoadShedder shedder = getShedder(trafficClass);
-    if (shedder.tryAdmit(connection.getPendingCount(), call.getFailedAttemptCount() > 0)) {
-      connection.send(call);
-    } else {
-      call.fail(shedder.isShedding() ? LoadShedder.REASON : CallQueue.FULL_REASON, null);
-    }
-  }
-
-  private LoadShedder getShedder(TrafficClass trafficClass) {
-    return shedders.computeIfAbsent(
-        trafficClass,
-        unused -> new LoadShedder(context.settings().maxQueuedCalls(), System.nanoTime()));
+    connections.getOrOpen(call.getTrafficClass(), leader).send(call);
   }
 
   void redirect(Call<?> call, ServerAddress source, Reply.SimpleError moved) {
@@ -203,7 +190,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     }
     leader = address;
     connections.onLeaderChanged();
-    shedders.clear();
+    shedder.onLeaderChanged(System.nanoTime());
     if (address != null) {
       awaitingLeader.drainTo(this::route);
       inBackoff.drainTo(this::route);
@@ -238,7 +225,9 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearchIfDue(nowNanos);
     }
     refreshWatermarkIfDue(nowNanos);
-    shedders.values().forEach(shedder -> shedder.updateLimit(nowNanos));
+    if (shedder.updateLimit(nowNanos)) {
+      connections.visitCalls(Call::shedIfUnsent);
+    }
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (!hasCalls) {

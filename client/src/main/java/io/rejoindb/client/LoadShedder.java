@@ -1,99 +1,176 @@
 package io.rejoindb.client;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Refuses calls for one connection while they arrive faster than the leader answers them. The
- * leader cannot do that itself: it stops reading, so the backlog forms in the client.
+ * Admits or refuses one group's calls on one I/O thread. The leader cannot do that itself: it stops
+ * reading, so the backlog forms in the client.
  *
- * <p>Shedding starts only when a long backlog has kept growing although answers arrived. A burst, a
- * stall and a caller with bounded concurrency therefore wait instead. See journal/overload.md.
+ * <p>Reads and writes may each have {@code capacity} pending calls. A class that is overloaded is
+ * limited to what the leader answers within a short delay. If both are, they share one limit and so
+ * lose the same fraction of their calls; otherwise writes would displace reads.
+ *
+ * <p>Methods run on the I/O thread unless they say otherwise. See journal/overload.md.
  */
 final class LoadShedder {
   static final String REASON = "was refused because calls arrive faster than the leader answers";
 
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
-  private static final int MIN_OVERLOADED_WINDOW_COUNT = 4;
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MIN_BACKLOG_COUNT = 4_096;
-  private static final int MIN_GROWTH_COUNT = 256;
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int MIN_DELAY_PASS_COUNT = 4;
-  private static final int MIN_PENDING_LIMIT = 256;
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int MIN_PENDING_LIMIT = 16;
+  private static final double MIN_THROUGHPUT_RATIO = 0.7;
 
   private final int capacity;
-  private int pendingLimit;
-  private int pendingCount;
-  private int overloadedWindowCount;
+  private final ClassState reads;
+  private final ClassState writes;
+
+  /** The limit of the overloaded classes together. */
+  private volatile int pendingLimit;
+
+  private double initialAnswersPerNano;
   private long lastOverloadNanos;
 
-  private long lastUpdateNanos;
-
-  private long windowStartNanos;
-  private long longestPassNanos;
-  private int windowStartPendingCount;
-  private long admittedCount;
-  private long refusedCount;
-
-  /** Creates a shedder for a connection that never has more than {@code capacity} pending calls. */
-  LoadShedder(int capacity, long nowNanos) {
+  LoadShedder(int capacity, boolean hasLargeCalls, LongAdder clientUnansweredCount, long nowNanos) {
     this.capacity = capacity;
-    this.pendingLimit = capacity;
-    this.lastUpdateNanos = nowNanos;
-    this.windowStartNanos = nowNanos;
+    this.reads = new ClassState(hasLargeCalls, clientUnansweredCount, nowNanos);
+    this.writes = new ClassState(hasLargeCalls, clientUnansweredCount, nowNanos);
   }
 
-  boolean isShedding() {
-    return pendingLimit < capacity;
+  /** Thread-safe. */
+  Backlog getBacklog(TrafficClass trafficClass) {
+    return getState(trafficClass).backlog;
   }
 
-  /** Returns whether a call may be sent. A retry is never shed: it may have been applied. */
-  boolean tryAdmit(int currentPendingCount, boolean isRetry) {
-    pendingCount = currentPendingCount;
-    if (pendingCount >= (isRetry ? capacity : pendingLimit)) {
-      refusedCount++;
+  /** Thread-safe. Adds a call to the backlog of {@code trafficClass} if its limit allows. */
+  boolean tryAdmit(TrafficClass trafficClass) {
+    return getBacklog(trafficClass).tryAddCall(computeClassLimit(trafficClass));
+  }
+
+  /** Thread-safe. Counts a call that fails because it was not admitted, and returns the reason. */
+  String recordRefusal(TrafficClass trafficClass) {
+    getBacklog(trafficClass).recordRefusal();
+    return getState(trafficClass).isOverloaded ? REASON : CallQueue.FULL_REASON;
+  }
+
+  boolean isAboveLimit(TrafficClass trafficClass) {
+    return getBacklog(trafficClass).getPendingCount() > computeClassLimit(trafficClass);
+  }
+
+  void onLeaderChanged(long nowNanos) {
+    reads.onLeaderChanged(nowNanos);
+    writes.onLeaderChanged(nowNanos);
+  }
+
+  /** Returns whether a class has become overloaded. */
+  boolean updateLimit(long nowNanos) {
+    if (isShedding() && nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
+      reads.isOverloaded = false;
+      writes.isOverloaded = false;
+    }
+    boolean startsSheddingReads = updateLimit(reads, nowNanos);
+    boolean startsSheddingWrites = updateLimit(writes, nowNanos);
+    return startsSheddingReads || startsSheddingWrites;
+  }
+
+  private boolean updateLimit(ClassState state, long nowNanos) {
+    LoadWindow window = state.backlog.pollWindow(nowNanos);
+    if (window == null) {
       return false;
     }
-    admittedCount++;
-    pendingCount++;
-    return true;
+    state.baseLatencyNanos = Math.min(state.baseLatencyNanos, window.minLatencyNanos());
+    if (state.isOverloaded) {
+      continueShedding(state, window);
+      return false;
+    }
+    LoadWindow overload = state.detector.detectOverload(window);
+    if (overload != null) {
+      startShedding(state, overload);
+    }
+    return state.isOverloaded;
   }
 
-  /** Sets the limit for the next window, if the current one has ended. */
-  void updateLimit(long nowNanos) {
-    longestPassNanos = Math.max(longestPassNanos, nowNanos - lastUpdateNanos);
-    lastUpdateNanos = nowNanos;
-    long elapsedNanos = nowNanos - windowStartNanos;
-    if (elapsedNanos < WINDOW_NANOS) {
-      return;
+  private void startShedding(ClassState state, LoadWindow overload) {
+    ClassState other = getOtherState(state);
+    state.answersPerNano = overload.computeAnswersPerNano();
+    if (!other.isOverloaded) {
+      other.answersPerNano = 0;
     }
-    long answeredCount = windowStartPendingCount + admittedCount - pendingCount;
-    if (isOverloaded(answeredCount)) {
-      lastOverloadNanos = nowNanos;
-      if (answeredCount > 0 && ++overloadedWindowCount >= MIN_OVERLOADED_WINDOW_COUNT) {
-        // A call takes several passes of the I/O thread. With a shorter delay than that, a
-        // saturated
-        // thread would lower the limit in every window.
-        long delayNanos = Math.max(TARGET_DELAY_NANOS, MIN_DELAY_PASS_COUNT * longestPassNanos);
-        long limit = Math.max(MIN_PENDING_LIMIT, answeredCount * delayNanos / elapsedNanos);
-        pendingLimit = (int) Math.min(capacity, limit);
-      }
-    } else if (!isShedding() || nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
-      overloadedWindowCount = 0;
-      pendingLimit = capacity;
-    }
-    windowStartNanos = nowNanos;
-    windowStartPendingCount = pendingCount;
-    longestPassNanos = 0;
-    admittedCount = 0;
-    refusedCount = 0;
+    initialAnswersPerNano = sumAnswersPerNano();
+    lastOverloadNanos = overload.endNanos();
+    pendingLimit = computeLimit();
+    state.isOverloaded = true;
   }
 
-  private boolean isOverloaded(long answeredCount) {
-    long excessCount = admittedCount + refusedCount - answeredCount;
-    return isShedding()
-        ? refusedCount > 0
-        : pendingCount > MIN_BACKLOG_COUNT
-            && excessCount > Math.max(MIN_GROWTH_COUNT, answeredCount / 20);
+  /**
+   * Never lowers the limit, because a lower limit can lower the throughput in turn. If the
+   * throughput stays low, shedding ends instead, and the detectors measure it again.
+   */
+  private void continueShedding(ClassState state, LoadWindow window) {
+    state.answersPerNano = window.computeAnswersPerNano();
+    pendingLimit = Math.max(pendingLimit, computeLimit());
+    if (window.refusedCount() > 0
+        && sumAnswersPerNano() >= MIN_THROUGHPUT_RATIO * initialAnswersPerNano) {
+      lastOverloadNanos = window.endNanos();
+    }
+  }
+
+  private double sumAnswersPerNano() {
+    return reads.answersPerNano + writes.answersPerNano;
+  }
+
+  private int computeLimit() {
+    return (int)
+        Math.max(MIN_PENDING_LIMIT, reads.computeTargetCount() + writes.computeTargetCount());
+  }
+
+  private int computeClassLimit(TrafficClass trafficClass) {
+    ClassState state = getState(trafficClass);
+    if (!state.isOverloaded) {
+      return capacity;
+    }
+    ClassState other = getOtherState(state);
+    return Math.min(
+        capacity, pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
+  }
+
+  private boolean isShedding() {
+    return reads.isOverloaded || writes.isOverloaded;
+  }
+
+  private ClassState getState(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.READ ? reads : writes;
+  }
+
+  private ClassState getOtherState(ClassState state) {
+    return state.equals(reads) ? writes : reads;
+  }
+
+  /** The state of one {@link TrafficClass}. */
+  private static final class ClassState {
+    final Backlog backlog;
+    final OverloadDetector detector;
+    volatile boolean isOverloaded;
+
+    /** While shedding, the latest throughput if this class is overloaded, and otherwise 0. */
+    double answersPerNano;
+
+    /** The lowest latency with this leader, which is taken to include no queueing. */
+    long baseLatencyNanos = Long.MAX_VALUE;
+
+    ClassState(boolean hasLargeCalls, LongAdder clientUnansweredCount, long nowNanos) {
+      backlog = new Backlog(clientUnansweredCount, nowNanos);
+      detector = new OverloadDetector(hasLargeCalls, clientUnansweredCount::sum, nowNanos);
+    }
+
+    void onLeaderChanged(long nowNanos) {
+      isOverloaded = false;
+      baseLatencyNanos = Long.MAX_VALUE;
+      detector.onLeaderChanged(nowNanos);
+    }
+
+    double computeTargetCount() {
+      return answersPerNano * (TARGET_DELAY_NANOS + 2.0 * baseLatencyNanos);
+    }
   }
 }

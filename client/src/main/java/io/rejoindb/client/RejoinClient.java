@@ -1,11 +1,14 @@
 package io.rejoindb.client;
 
+import io.netty.channel.EventLoop;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,10 +36,19 @@ public final class RejoinClient implements AutoCloseable {
     this.identity = identity;
     this.ioThreadCount = ioThreadCount;
     this.resources = new IoResources(2 * ioThreadCount);
+    List<EventLoop> eventLoops = resources.getEventLoops();
+    LongAdder unansweredCount = new LongAdder();
     this.dispatchers =
-        resources.getEventLoops().stream()
-            .map(eventLoop ->
-                new Dispatcher(new IoContext(eventLoop, resources, settings, identity)))
+        IntStream.range(0, eventLoops.size())
+            .mapToObj(index ->
+                new Dispatcher(
+                    new IoContext(eventLoops.get(index), resources, settings, identity),
+                    () ->
+                        new LoadShedder(
+                            settings.maxQueuedCalls(),
+                            index >= ioThreadCount,
+                            unansweredCount,
+                            System.nanoTime())))
             .toList();
   }
 
@@ -61,7 +73,8 @@ public final class RejoinClient implements AutoCloseable {
     try {
       return command.decoder.apply(reply);
     } catch (RuntimeException e) {
-      throw new NotAppliedException(Call.describeFailure(command, Call.UNDECODABLE_REASON, e), e);
+      throw new NotAppliedException(Call.describeFailure(command, Call.UNDECODABLE_REASON, e), e)
+          .captureStackTrace();
     }
   }
 
@@ -70,8 +83,7 @@ public final class RejoinClient implements AutoCloseable {
       return future.join();
     } catch (CompletionException e) {
       RejoinException failure = (RejoinException) Objects.requireNonNull(e.getCause());
-      failure.fillInStackTrace();
-      throw failure;
+      throw failure.captureStackTrace();
     }
   }
 
@@ -81,29 +93,43 @@ public final class RejoinClient implements AutoCloseable {
    */
   public <T> CompletableFuture<T> submit(Command<T> command) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    submit(
-        command,
-        new Callback<T>() {
-          @Override
-          public void onSuccess(T result) {
-            future.complete(result);
-          }
+    Call<T> call =
+        createCall(
+            command,
+            new Callback<T>() {
+              @Override
+              public void onSuccess(T result) {
+                future.complete(result);
+              }
 
-          @Override
-          public void onFailure(RejoinException failure) {
-            future.completeExceptionally(failure);
-          }
-        });
+              @Override
+              public void onFailure(RejoinException failure) {
+                future.completeExceptionally(failure);
+              }
+            });
+    // If the future had already failed, a dependent action that retries would recurse.
+    selectDispatcher(call).submit(call, /* canRefuseInline= */ false);
     return future;
   }
 
-  /** Starts {@code command} without allocating a future. */
+  /**
+   * Starts {@code command} without allocating a future. A refusal can reach {@code callback} on the
+   * calling thread, before this method returns.
+   */
   public <T> void submit(Command<T> command, Callback<? super T> callback) {
+    Call<T> call = createCall(command, callback);
+    selectDispatcher(call).submit(call, /* canRefuseInline= */ true);
+  }
+
+  private <T> Call<T> createCall(Command<T> command, Callback<? super T> callback) {
     long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
-    Call<T> call = new Call<>(command, callback, System.nanoTime() + timeoutNanos);
+    return new Call<>(command, callback, timeoutNanos);
+  }
+
+  private Dispatcher selectDispatcher(Call<?> call) {
     int currentIndex = findCurrentDispatcherIndex();
     int index = (currentIndex >= 0 ? currentIndex : call.slot) % ioThreadCount;
-    dispatchers.get(command.isLarge() ? ioThreadCount + index : index).submit(call);
+    return dispatchers.get(call.command.isLarge() ? ioThreadCount + index : index);
   }
 
   /**

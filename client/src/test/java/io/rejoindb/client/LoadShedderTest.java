@@ -2,92 +2,236 @@ package io.rejoindb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Drives a shedder with a model of a connection, in steps of one millisecond. */
+/** Drives a shedder with a model of two connections. Rates are calls per millisecond. */
 class LoadShedderTest {
   private static final int CAPACITY = 65_536;
-  private static final int ANSWERS_PER_MILLI = 20;
+  private static final int TOP_RATE = 20;
 
-  private final LoadShedder shedder = new LoadShedder(CAPACITY, 0);
-  private long nowMillis;
-  private int pendingCount;
-  private long answeredCount;
-  private long refusedCount;
+  private final ConnectionModel reads = new ConnectionModel(TrafficClass.READ);
+  private final ConnectionModel writes = new ConnectionModel(TrafficClass.WRITE);
+  private LoadShedder shedder = createShedder(/* hasLargeCalls= */ false);
+  private long nowMillis = 10_000;
 
-  @Test
-  void boundsTheDelayInOverloadAndKeepsTheThroughput() {
-    runLoad(4_000, () -> 2 * ANSWERS_PER_MILLI, ANSWERS_PER_MILLI);
+  @ParameterizedTest
+  @CsvSource({"200, 500", "20, 500", "1, 2000"})
+  void boundsTheDelayInOverloadAndKeepsTheThroughput(int topRate, int maxDetectionMillis) {
+    reads.answerRate = topRate;
+    runLoad(maxDetectionMillis, () -> reads.submitCalls(2 * topRate));
+    assertThat(reads.refusedCount).isPositive();
 
-    assertThat(pendingCount / ANSWERS_PER_MILLI).as("delay in ms").isBetween(50, 110);
-    assertThat(answeredCount).isEqualTo(4_000L * ANSWERS_PER_MILLI);
-    assertThat(shedder.tryAdmit(CAPACITY - 1, true)).as("a retry").isTrue();
+    runLoad(6_000 - maxDetectionMillis, () -> reads.submitCalls(2 * topRate));
+
+    assertThat(reads.lastLatencyMillis).isBetween(20L, 60L);
+    assertThat(reads.answeredCount).isEqualTo(6_000L * topRate);
   }
 
   @Test
-  void keepsTheThroughputWhenEachPassOfTheThreadIsSlow() {
-    int passMillis = 200;
-    int passCount = 50;
-    for (int pass = 0; pass < passCount; pass++) {
-      runPass(passMillis, 2 * passMillis * ANSWERS_PER_MILLI, passMillis * ANSWERS_PER_MILLI);
-    }
+  void keepsTheThroughputOverASlowNetwork() {
+    reads.roundTripMillis = 150;
+    runLoad(1_000, () -> reads.submitCalls(1));
+    overloadReads(2_000);
+    reads.resetCounts();
 
-    assertThat(answeredCount).isEqualTo((long) passCount * passMillis * ANSWERS_PER_MILLI);
+    overloadReads(6_000);
+
+    assertThat(reads.answeredCount).isEqualTo(6_000L * TOP_RATE);
+    assertThat(reads.lastLatencyMillis).isLessThan(400);
   }
 
   @Test
-  void stopsSheddingWhenTheOverloadEnds() {
-    runLoad(4_000, () -> 2 * ANSWERS_PER_MILLI, ANSWERS_PER_MILLI);
-    assertThat(shedder.isShedding()).isTrue();
+  void admitsABurstAgainAfterTheOverload() {
+    overloadReads(4_000);
+    runLoad(1_500, () -> reads.submitCalls(TOP_RATE / 2));
+    reads.resetCounts();
 
-    runLoad(1_500, () -> ANSWERS_PER_MILLI / 2, ANSWERS_PER_MILLI);
+    reads.submitCalls(CAPACITY);
 
-    assertThat(shedder.isShedding()).isFalse();
+    assertThat(reads.refusedCount).isZero();
+  }
+
+  @Test
+  void stopsSheddingWhenItsOwnLimitCausesTheRefusals() {
+    overloadReads(2_000);
+    reads.roundTripMillis = 300;
+    runLoad(2_000, () -> reads.submitCalls(TOP_RATE / 2));
+    reads.resetCounts();
+
+    runLoad(4_000, () -> reads.submitCalls(TOP_RATE / 2));
+
+    assertThat(reads.refusedCount).isZero();
+  }
+
+  @Test
+  void overloadOfReadsRefusesNoWrite() {
+    runLoad(
+        4_000,
+        () -> {
+          reads.submitCalls(2 * TOP_RATE);
+          writes.submitCalls(TOP_RATE / 2);
+        });
+
+    assertThat(reads.refusedCount).isPositive();
+    assertThat(writes.refusedCount).isZero();
+  }
+
+  @Test
+  void overloadedClassesShareOneLimit() {
+    runLoad(
+        4_000,
+        () -> {
+          reads.submitCalls(2 * TOP_RATE);
+          writes.submitCalls(2 * TOP_RATE);
+        },
+        () -> reads.refusedCount > 0 && writes.refusedCount > 0);
+    runLoad(1_000, () -> {}, () -> reads.getPendingCount() + writes.getPendingCount() == 0);
+
+    writes.submitCalls(CAPACITY);
+
+    assertThat(writes.getPendingCount()).isBetween(2 * TOP_RATE * 20, 2 * TOP_RATE * 60);
+    assertThat(shedder.tryAdmit(TrafficClass.READ)).isFalse();
   }
 
   @Test
   void admitsABurstUpToTheCapacity() {
-    runLoad(1, () -> CAPACITY + 1, ANSWERS_PER_MILLI);
-    runLoad(8_000, () -> ANSWERS_PER_MILLI / 2, ANSWERS_PER_MILLI);
+    reads.submitCalls(CAPACITY + 1);
+    runLoad(1, () -> {});
+    runLoad(8_000, () -> reads.submitCalls(TOP_RATE / 2));
 
-    assertThat(refusedCount).isEqualTo(1);
+    assertThat(reads.refusedCount).isOne();
   }
 
   @Test
   void admitsCallsDuringAndAfterAStall() {
-    runLoad(3_000, () -> ANSWERS_PER_MILLI / 2, 0);
-    runLoad(4_000, () -> ANSWERS_PER_MILLI / 2, ANSWERS_PER_MILLI);
+    reads.answerRate = 0;
+    runLoad(3_000, () -> reads.submitCalls(TOP_RATE / 2));
+    reads.answerRate = TOP_RATE;
+    runLoad(4_000, () -> reads.submitCalls(TOP_RATE / 2));
 
-    assertThat(refusedCount).isZero();
+    assertThat(reads.refusedCount).isZero();
+  }
+
+  @Test
+  void admitsCallsWhileANewLeaderWarmsUp() {
+    shedder.onLeaderChanged(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+
+    overloadReads(2_500);
+    assertThat(reads.refusedCount).isZero();
+
+    overloadReads(700);
+    assertThat(reads.refusedCount).isPositive();
   }
 
   @Test
   void admitsEveryCallOfAClosedLoop() {
-    runLoad(4_000, () -> 30_000 - pendingCount, ANSWERS_PER_MILLI);
+    runLoad(4_000, () -> reads.submitCalls(30_000 - reads.getPendingCount()));
 
-    assertThat(refusedCount).isZero();
+    assertThat(reads.refusedCount).isZero();
   }
 
-  private void runLoad(int durationMillis, IntSupplier callsPerMilli, int answersPerMilli) {
-    for (int step = 0; step < durationMillis; step++) {
-      runPass(1, callsPerMilli.getAsInt(), answersPerMilli);
+  @Test
+  void admitsAClosedLoopWhoseCallsAccumulateOnASlowConnection() {
+    writes.answerRate = 1;
+    reads.submitCalls(30_000);
+
+    runLoad(
+        8_000,
+        () -> {
+          int idleCount = 30_000 - reads.getPendingCount() - writes.getPendingCount();
+          writes.submitCalls(idleCount / 4);
+          reads.submitCalls(idleCount - idleCount / 4);
+        });
+
+    assertThat(writes.getPendingCount()).isGreaterThan(20_000);
+    assertThat(reads.refusedCount + writes.refusedCount).isZero();
+  }
+
+  @Test
+  void admitsABatchOfLargeCallsThatTakesSecondsToSubmit() {
+    shedder = createShedder(/* hasLargeCalls= */ true);
+    writes.answerRate = 1;
+
+    runLoad(4_000, () -> writes.submitCalls(2));
+
+    assertThat(writes.refusedCount).isZero();
+  }
+
+  private static LoadShedder createShedder(boolean hasLargeCalls) {
+    return new LoadShedder(CAPACITY, hasLargeCalls, new LongAdder(), 0);
+  }
+
+  private void overloadReads(int durationMillis) {
+    runLoad(durationMillis, () -> reads.submitCalls(2 * TOP_RATE));
+  }
+
+  private void runLoad(int durationMillis, Runnable submitCalls) {
+    runLoad(durationMillis, submitCalls, () -> false);
+  }
+
+  private void runLoad(int maxDurationMillis, Runnable submitCalls, BooleanSupplier isDone) {
+    for (int step = 0; step < maxDurationMillis && !isDone.getAsBoolean(); step++) {
+      submitCalls.run();
+      nowMillis++;
+      List.of(reads, writes).forEach(ConnectionModel::answerCalls);
+      shedder.updateLimit(TimeUnit.MILLISECONDS.toNanos(nowMillis));
     }
   }
 
-  private void runPass(int durationMillis, int callCount, int maxAnswerCount) {
-    for (int call = 0; call < callCount; call++) {
-      if (shedder.tryAdmit(pendingCount, false)) {
-        pendingCount++;
-      } else {
-        refusedCount++;
+  /** Answers in order, at a limited rate, and no call sooner than a round trip. */
+  private final class ConnectionModel {
+    private final TrafficClass trafficClass;
+    private final ArrayDeque<Long> startTimesMillis = new ArrayDeque<>();
+    int answerRate = TOP_RATE;
+    int roundTripMillis = 1;
+    long answeredCount;
+    long refusedCount;
+    long lastLatencyMillis;
+
+    ConnectionModel(TrafficClass trafficClass) {
+      this.trafficClass = trafficClass;
+    }
+
+    int getPendingCount() {
+      return startTimesMillis.size();
+    }
+
+    void resetCounts() {
+      answeredCount = 0;
+      refusedCount = 0;
+    }
+
+    void submitCalls(int callCount) {
+      for (int call = 0; call < callCount; call++) {
+        if (shedder.tryAdmit(trafficClass)) {
+          startTimesMillis.add(nowMillis);
+        } else {
+          shedder.recordRefusal(trafficClass);
+          refusedCount++;
+        }
       }
     }
-    int answerCount = Math.min(pendingCount, maxAnswerCount);
-    pendingCount -= answerCount;
-    answeredCount += answerCount;
-    nowMillis += durationMillis;
-    shedder.updateLimit(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+
+    void answerCalls() {
+      for (int call = 0; call < answerRate && hasDueCall(); call++) {
+        lastLatencyMillis = nowMillis - startTimesMillis.remove();
+        Backlog backlog = shedder.getBacklog(trafficClass);
+        backlog.recordAnswer(TimeUnit.MILLISECONDS.toNanos(lastLatencyMillis));
+        backlog.removeCall();
+        answeredCount++;
+      }
+    }
+
+    private boolean hasDueCall() {
+      return !startTimesMillis.isEmpty()
+          && nowMillis - startTimesMillis.element() >= roundTripMillis;
+    }
   }
 }

@@ -273,6 +273,69 @@ class RejoinClientTest {
   }
 
   @Test
+  void refusesOnTheCallingThreadButNotRecursively() {
+    try (RejoinClient full = createClientWithFullWriteQueue()) {
+      CompletableFuture<List<Thread>> threads = new CompletableFuture<>();
+
+      submitWrite(
+          full,
+          () -> {
+            Thread firstThread = Thread.currentThread();
+            submitWrite(full, () -> threads.complete(List.of(firstThread, Thread.currentThread())));
+          });
+
+      assertThat(threads.join()).startsWith(Thread.currentThread()).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void refusedFuturesCanBeRetriedWithoutRecursion() {
+    try (RejoinClient full = createClientWithFullWriteQueue()) {
+      CompletableFuture<Throwable> lastFailure = new CompletableFuture<>();
+
+      retryWrite(full, 50_000, lastFailure);
+
+      assertThat(lastFailure.join()).isInstanceOf(NotAppliedException.class);
+    }
+  }
+
+  @Test
+  void onlyAThrownFailureHasAStackTrace() {
+    try (RejoinClient full = createClientWithFullWriteQueue()) {
+      assertThat(full.submit(WRITE).handle((result, failure) -> failure.getStackTrace()).join())
+          .isEmpty();
+      assertThatThrownBy(() -> full.execute(WRITE))
+          .hasStackTraceContaining("onlyAThrownFailureHasAStackTrace");
+    }
+  }
+
+  @Test
+  void fullQueueRefusesNoOtherCallWhileTheIoThreadIsBusy() {
+    try (RejoinClient small = createBuilder().maxQueuedCalls(1).build()) {
+      CompletableFuture<CompletableFuture<Long>> read = new CompletableFuture<>();
+
+      submitWrite(
+          small,
+          () -> {
+            submitWrite(small, () -> {});
+            read.complete(small.submit(READ));
+          });
+
+      assertThat(read.join().join()).isOne();
+    }
+  }
+
+  @Test
+  void answersABurstThatExceedsTheInFlightLimit() {
+    List<CompletableFuture<Long>> results =
+        IntStream.range(0, 3 * Connection.MAX_IN_FLIGHT_COUNT)
+            .mapToObj(index -> client.submit(READ))
+            .toList();
+
+    assertThat(results).allMatch(result -> result.join() == 1);
+  }
+
+  @Test
   void closeCompletesPendingCallsAndRefusesNewOnes() throws InterruptedException {
     first.isSilent = true;
     CompletableFuture<Long> pending = client.submit(WRITE);
@@ -293,6 +356,43 @@ class RejoinClientTest {
 
   private ClientBuilder createBuilder() {
     return RejoinClient.builder().seeds(first.getAddress()).timeout(Duration.ofSeconds(30));
+  }
+
+  private RejoinClient createClientWithFullWriteQueue() {
+    RejoinClient small = createBuilder().maxQueuedCalls(1).build();
+    small.execute(WRITE);
+    first.isSilent = true;
+    submitWrite(small, () -> {});
+    return small;
+  }
+
+  private static void submitWrite(RejoinClient target, Runnable onCompletion) {
+    target.submit(
+        WRITE,
+        new Callback<Long>() {
+          @Override
+          public void onSuccess(Long result) {
+            onCompletion.run();
+          }
+
+          @Override
+          public void onFailure(RejoinException failure) {
+            onCompletion.run();
+          }
+        });
+  }
+
+  private static void retryWrite(
+      RejoinClient target, int retryCount, CompletableFuture<Throwable> lastFailure) {
+    target
+        .submit(WRITE)
+        .whenComplete((result, failure) -> {
+          if (retryCount == 0) {
+            lastFailure.complete(failure);
+          } else {
+            retryWrite(target, retryCount - 1, lastFailure);
+          }
+        });
   }
 
   private List<FakeServer> listServers() {

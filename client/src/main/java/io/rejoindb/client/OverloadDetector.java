@@ -1,0 +1,77 @@
+package io.rejoindb.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a backlog that keeps growing although answers arrive. Only an open loop above the
+ * leader's capacity causes that: a burst stops growing, a stall has no answers, and a closed loop
+ * only moves its calls from one backlog to another. See journal/overload.md. Not thread-safe.
+ */
+final class OverloadDetector {
+  private static final int MIN_GROWING_WINDOW_COUNT = 4;
+  private static final double MIN_EXCESS_PER_ANSWER = 0.05;
+  private static final int MIN_SMALL_CALL_COUNT = 64;
+
+  /** A bounded batch of large values can take seconds to submit, and longer to answer. */
+  private static final int MIN_LARGE_CALL_COUNT = 4_096;
+
+  private static final int HIGH_EXCESS_COUNT = 4_096;
+  private static final long HIGH_EXCESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LOW_EXCESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  /** A new leader is slow until the JIT has compiled its request path. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final int minPendingCount;
+  private final LongSupplier clientUnansweredCount;
+
+  private long leaderChangeNanos;
+  private int growingWindowCount;
+
+  // These start at the end of the first growing window, which may include idle time.
+  private @Nullable LoadWindow growth;
+  private long initialClientUnansweredCount;
+
+  OverloadDetector(boolean hasLargeCalls, LongSupplier clientUnansweredCount, long nowNanos) {
+    this.minPendingCount = hasLargeCalls ? MIN_LARGE_CALL_COUNT : MIN_SMALL_CALL_COUNT;
+    this.clientUnansweredCount = clientUnansweredCount;
+    this.leaderChangeNanos = nowNanos;
+  }
+
+  void onLeaderChanged(long nowNanos) {
+    leaderChangeNanos = nowNanos;
+    growingWindowCount = 0;
+  }
+
+  /** Returns the interval of an overload if {@code window} completes one, and then starts again. */
+  @Nullable LoadWindow detectOverload(LoadWindow window) {
+    if (window.computeExcessCount() <= MIN_EXCESS_PER_ANSWER * window.answeredCount()) {
+      growingWindowCount = 0;
+      return null;
+    }
+    if (growingWindowCount++ == 0) {
+      growth = null;
+      initialClientUnansweredCount = clientUnansweredCount.getAsLong();
+      return null;
+    }
+    growth = growth == null ? window : growth.appendWindow(window);
+    if (!isOverloaded(window, growth.computeExcessCount())) {
+      return null;
+    }
+    growingWindowCount = 0;
+    return growth;
+  }
+
+  private boolean isOverloaded(LoadWindow window, long excessCount) {
+    long clientExcessCount = clientUnansweredCount.getAsLong() - initialClientUnansweredCount;
+    long maxDelayNanos =
+        clientExcessCount > HIGH_EXCESS_COUNT ? HIGH_EXCESS_DELAY_NANOS : LOW_EXCESS_DELAY_NANOS;
+    return growingWindowCount >= MIN_GROWING_WINDOW_COUNT
+        && window.pendingCount() > minPendingCount
+        && window.minLatencyNanos() > maxDelayNanos
+        && clientExcessCount > excessCount / 2
+        && window.endNanos() - leaderChangeNanos > WARM_UP_NANOS;
+  }
+}
