@@ -111,7 +111,7 @@ final class Call<T> implements Request {
     }
     recordAnswer();
     if (!isDone) {
-      getRouter().onCallSucceeded();
+      getRouter().onCallSucceeded(connection.address);
       succeed(reply);
     }
   }

@@ -138,7 +138,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void flush() {
     isFlushScheduled = false;
     Channel ready = channel;
-    if (ready == null || !ready.isActive() || pendingHandshakeReplyCount > 0) {
+    if (ready == null || !isEstablished()) {
       return;
     }
     while (canSendRequest() && ready.isWritable()) {
@@ -157,6 +157,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void encodeRequest(Request request, ByteBuf batch) {
     request.encode(batch);
     inFlight.add(request);
+  }
+
+  /** Returns whether the connection is open and its handshake has succeeded. */
+  boolean isEstablished() {
+    return channel != null && channel.isActive() && pendingHandshakeReplyCount == 0;
   }
 
   boolean isClosed() {

@@ -130,8 +130,12 @@ final class GroupRouter implements LeaderSearch.Listener {
     return inBackoff.getSize() < MAX_OVERLOAD_RETRIES;
   }
 
-  void onCallSucceeded() {
+  void onCallSucceeded(ServerAddress source) {
     isWatermarkStale = true;
+    if (search != null && source.equals(leader)) {
+      probeDelay.recordNeedlessProbe(System.nanoTime());
+      postponeSearch();
+    }
   }
 
   void addMembers(List<ServerAddress> addresses) {
@@ -156,15 +160,10 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   @Override
   public void onLeaderFound(ServerAddress address) {
-    long nowNanos = System.nanoTime();
-    stopSearch();
-    if (address.equals(leader)) {
-      probeDelay.recordNeedlessProbe(nowNanos);
-    }
-    nextProbeNanos = nowNanos + probeDelay.getNanos(nowNanos);
+    postponeSearch();
     routingFailure = null;
     setLeader(address);
-    connections.closeStaleConnections(nowNanos);
+    connections.closeStaleConnections(System.nanoTime());
   }
 
   @Override
@@ -189,6 +188,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       return;
     }
     leader = address;
+    stopSearch(); // It would never probe the former leader.
     connections.onLeaderChanged();
     shedder.onLeaderChanged(System.nanoTime());
     if (address != null) {
@@ -205,9 +205,15 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private void startSearch() {
     if (search == null) {
-      search = new LeaderSearch(context, groupId, layout.findKeyInRange(), this);
-      members.forEach(search::addMember);
+      search = new LeaderSearch(context, groupId, layout.findKeyInRange(), leader, this);
+      search.start(members);
     }
+  }
+
+  private void postponeSearch() {
+    long nowNanos = System.nanoTime();
+    stopSearch();
+    nextProbeNanos = nowNanos + probeDelay.getNanos(nowNanos);
   }
 
   private void stopSearch() {
@@ -232,7 +238,7 @@ final class GroupRouter implements LeaderSearch.Listener {
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (!hasCalls) {
       stopSearch();
-    } else if (search != null && search.getDurationNanos(nowNanos) > 2 * probeDelayNanos) {
+    } else if (search != null && search.needsAddresses(nowNanos, 2 * probeDelayNanos)) {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       topologyLoader.requestLoad();
     }

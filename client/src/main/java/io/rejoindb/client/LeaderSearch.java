@@ -2,14 +2,22 @@ package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a group's leader by sending a linearizable read to all its members at once. Only the leader
- * can answer it, so a silent member or a stale redirect delays nothing.
+ * Finds a group's leader by sending a linearizable read to its members. Only the leader can answer
+ * it, so a silent member or a stale redirect delays nothing.
+ *
+ * <p>A silent leader, the <em>suspect</em>, is usually only slow, and all its clients notice at the
+ * same time. Such a search therefore spares the suspect, starts with one other member, and repeats
+ * its probes slowly. Without a suspect, all members are probed at once.
  */
 final class LeaderSearch {
   /** Receives the results of probes. */
@@ -25,7 +33,13 @@ final class LeaderSearch {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The pause between probes of one member, as a fraction of the search's duration so far. */
-  private static final int BACKOFF_DIVISOR = 8;
+  private static final int BACKOFF_DIVISOR = 2;
+
+  /** With a suspect, the least pause between probes of one member, and before the next member. */
+  private static final long SUSPECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** After this long, the members that answer may be the only ones that have kept their address. */
+  private static final long ADDRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final IoContext context;
   private final int groupId;
@@ -33,21 +47,56 @@ final class LeaderSearch {
   private final Listener listener;
   private final long startNanos = System.nanoTime();
   private final Map<ServerAddress, Connection> connections = new HashMap<>();
+  private final @Nullable ServerAddress suspect;
+  private final List<ServerAddress> unprobedMembers = new ArrayList<>();
   private boolean isStopped;
 
-  LeaderSearch(IoContext context, int groupId, byte[] probeKey, Listener listener) {
+  LeaderSearch(
+      IoContext context,
+      int groupId,
+      byte[] probeKey,
+      @Nullable ServerAddress suspect,
+      Listener listener) {
+    this.suspect = suspect;
     this.context = context;
     this.groupId = groupId;
     this.probeRequest = new Arguments("EXISTS").add(probeKey).toArray();
     this.listener = listener;
   }
 
-  long getDurationNanos(long nowNanos) {
+  void start(Collection<ServerAddress> members) {
+    if (suspect == null) {
+      members.forEach(this::addMember);
+    } else {
+      unprobedMembers.addAll(members);
+      unprobedMembers.remove(suspect);
+      Collections.shuffle(unprobedMembers);
+      addNextMember();
+    }
+  }
+
+  private void addNextMember() {
+    if (!isStopped && !unprobedMembers.isEmpty()) {
+      addMember(unprobedMembers.remove(0));
+      context
+          .eventLoop()
+          .schedule(this::addNextMember, SUSPECT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Returns whether a new slot map may help. A member that is reachable redirects by itself. */
+  boolean needsAddresses(long nowNanos, long connectTimeoutNanos) {
+    boolean hasReachedMember = connections.values().stream().anyMatch(Connection::isEstablished);
+    return getDurationNanos(nowNanos)
+        > (hasReachedMember ? ADDRESS_TIMEOUT_NANOS : connectTimeoutNanos);
+  }
+
+  private long getDurationNanos(long nowNanos) {
     return nowNanos - startNanos;
   }
 
   void addMember(ServerAddress address) {
-    if (!isStopped && !connections.containsKey(address)) {
+    if (!isStopped && !address.equals(suspect) && !connections.containsKey(address)) {
       connect(address);
     }
   }
@@ -111,6 +160,7 @@ final class LeaderSearch {
   }
 
   private void scheduleProbe(Connection connection, Runnable probe) {
+    long minBackoffNanos = suspect == null ? MIN_BACKOFF_NANOS : SUSPECT_INTERVAL_NANOS;
     long backoffNanos = getDurationNanos(System.nanoTime()) / BACKOFF_DIVISOR;
     Runnable task =
         () -> {
@@ -122,7 +172,7 @@ final class LeaderSearch {
         .eventLoop()
         .schedule(
             task,
-            Math.max(MIN_BACKOFF_NANOS, Math.min(backoffNanos, MAX_BACKOFF_NANOS)),
+            Math.max(minBackoffNanos, Math.min(backoffNanos, MAX_BACKOFF_NANOS)),
             TimeUnit.NANOSECONDS);
   }
 

@@ -26,6 +26,7 @@ final class FakeServer implements AutoCloseable {
 
   final List<List<String>> dataRequests = new CopyOnWriteArrayList<>();
   final List<List<String>> sessionRequests = new CopyOnWriteArrayList<>();
+  private final List<String> commandNames = new CopyOnWriteArrayList<>();
 
   /** Replies to the next data requests. When it is empty, the leader replies 1. */
   final Queue<Reply> script = new ConcurrentLinkedQueue<>();
@@ -46,6 +47,10 @@ final class FakeServer implements AutoCloseable {
 
   String getAddress() {
     return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  long countCommands(String name) {
+    return commandNames.stream().filter(name::equals).count();
   }
 
   int getAcceptedCount() {
@@ -97,6 +102,7 @@ final class FakeServer implements AutoCloseable {
   }
 
   private Reply answer(List<String> request) {
+    commandNames.add(request.get(0));
     return switch (request.get(0)) {
       case "RJ.SESSION" -> {
         sessionRequests.add(request);

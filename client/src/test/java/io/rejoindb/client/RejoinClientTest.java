@@ -206,6 +206,21 @@ class RejoinClientTest {
   }
 
   @Test
+  void addsLittleLoadToAGroupWhoseLeaderIsSlow() throws InterruptedException {
+    first.isSilent = true;
+    long startNanos = System.nanoTime();
+    CompletableFuture<Long> result = client.submit(WRITE);
+
+    waitUntil(() -> second.countCommands("EXISTS") > 5 && third.countCommands("EXISTS") > 5);
+
+    // A lower bound, so a slow machine cannot fail it.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(400));
+    assertThat(first.countCommands("EXISTS")).isZero();
+    assertThat(result).isNotDone();
+  }
+
+  @Test
   void sendsNoCommandToAnotherCluster() {
     try (RejoinClient pinned = createBuilder().clusterId("another cluster").build()) {
       assertThatThrownBy(() -> pinned.execute(WRITE.withTimeout(SHORT_TIMEOUT)))
