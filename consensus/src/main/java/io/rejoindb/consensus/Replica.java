@@ -194,6 +194,17 @@ public final class Replica {
     return context.timers.isStarved() || context.silenceTimeout.isExtended();
   }
 
+  /** While its machine is contended, a member is the last choice for a new leader. */
+  public void setMachineContended(boolean contended) {
+    context.setMachineContended(contended);
+  }
+
+  /** Returns whether {@code peer} reports that it would be fast as a new leader. */
+  public boolean isPeerWarm(Peer peer) {
+    Report report = context.peers.findReport(peer);
+    return report != null && report.has(Report.Flag.WARM);
+  }
+
   private DataMember getDataMember() {
     return requireNonNull(member.data, "the replica is a witness, or may not use its volume");
   }

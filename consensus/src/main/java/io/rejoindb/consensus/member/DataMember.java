@@ -133,6 +133,8 @@ public final class DataMember implements MemberBehavior {
   }
 
   private boolean isWarm() {
-    return context.timers.now() >= context.timing.warmUpTime() && !applier.isLagging();
+    return context.timers.now() >= context.timing.warmUpTime()
+        && !applier.isLagging()
+        && !context.isMachineContended();
   }
 }

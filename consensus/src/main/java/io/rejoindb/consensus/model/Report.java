@@ -42,7 +42,7 @@ public record Report(
     LEAVING,
     /** A write to its volume has not completed in time. */
     STALLED,
-    /** It has run long enough for its code to be compiled and its caches to be filled. */
+    /** It would lead fast: its code is compiled, and its machine is not contended. */
     WARM
   }
 

@@ -42,6 +42,7 @@ public final class ReplicaContext {
   private boolean stopped;
   private boolean leaving;
   private boolean storageStalled;
+  private boolean machineContended;
 
   public ReplicaContext(
       ReplicaIdentity identity,
@@ -198,6 +199,14 @@ public final class ReplicaContext {
 
   public boolean isStorageStalled() {
     return storageStalled;
+  }
+
+  public boolean isMachineContended() {
+    return machineContended;
+  }
+
+  public void setMachineContended(boolean contended) {
+    machineContended = contended;
   }
 
   public void markLeaving() {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * its own. Once that has lasted for a warm-up time within one term and membership, every voter has
  * run for that long, and the leader makes its move of the {@link LeaderSpread} plan. The plan may
  * count on dead machines, so a leader that stays misplaced later moves without it.
+ *
+ * <p>A leader on a contended machine does not wait, and accepts a machine with more leaders.
  */
 final class BalancePolicy {
   private static final long MIN_SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -27,11 +29,15 @@ final class BalancePolicy {
   /** The share of the difference between two machines that unplanned moves carry per check. */
   private static final double DAMPING_FACTOR = 0.25;
 
+  /** A leader on a contended machine counts as this many elsewhere. */
+  private static final int CONTENDED_WEIGHT = 3;
+
   /** A period in which no member of the group has been elected or has rejoined. */
   record Tenure(Term term, LogIndex membershipIndex) {}
 
   /** What a serving leader knows about its group; {@code candidates} are able to take over. */
-  record LeaderState(Tenure tenure, List<MemberAddress> candidates, boolean isShortOfCpu) {}
+  record LeaderState(
+      Tenure tenure, List<MemberAddress> candidates, boolean isShortOfCpu, boolean isContended) {}
 
   private final GroupId group;
   private final MemberAddress self;
@@ -60,9 +66,13 @@ final class BalancePolicy {
   /** Runs one check, and returns the member to hand over to now. */
   Optional<MemberAddress> chooseTarget(LeaderState state, LeaderSpread spread, long nowNanos) {
     MemberAddress leastLoaded =
-        state.candidates().stream().min(Comparator.comparingInt(spread::countLeaders)).orElse(self);
-    int difference = spread.countLeaders(self) - spread.countLeaders(leastLoaded);
-    if (difference < 2) {
+        state.candidates().stream()
+            .filter(candidate -> !candidate.address().host().equals(self.address().host()))
+            .min(Comparator.comparingInt(spread::countLeaders))
+            .orElse(self);
+    int weight = state.isContended() ? CONTENDED_WEIGHT : 1;
+    int difference = weight * spread.countLeaders(self) - spread.countLeaders(leastLoaded);
+    if (difference < 2 || leastLoaded.equals(self)) {
       misplacedTenure = null;
       return Optional.empty();
     }
@@ -74,10 +84,13 @@ final class BalancePolicy {
     // A lack of CPU only delays the move, because too many leaders may be its cause.
     int exponent = Math.min(attemptCount + (state.isShortOfCpu() ? 1 : 0), MAX_BACKOFF_EXPONENT);
     long overdueNanos = nowNanos - waitStartNanos - (settlingNanos << exponent);
-    if (overdueNanos < 0) {
+    if (overdueNanos < 0 && !(state.isContended() && attemptCount == 0)) {
       return Optional.empty();
     }
-    Optional<MemberAddress> target = spread.findPlannedTarget(group, state.candidates());
+    Optional<MemberAddress> target =
+        state.isContended()
+            ? Optional.of(leastLoaded)
+            : spread.findPlannedTarget(group, state.candidates());
     if (target.isEmpty()
         && overdueNanos >= settlingNanos
         && random.nextDouble() < DAMPING_FACTOR * difference / spread.countLeaders(self)) {

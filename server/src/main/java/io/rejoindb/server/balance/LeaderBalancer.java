@@ -9,6 +9,7 @@ import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.gossip.MemberAddress;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -19,6 +20,7 @@ public final class LeaderBalancer {
   private final NodeHandle node;
   private final Topology topology;
   private final BalancePolicy policy;
+  private final StealMonitor stealMonitor = new StealMonitor(Path.of("/proc/stat"));
 
   public LeaderBalancer(NodeHandle node, Topology topology) {
     this.node = node;
@@ -43,6 +45,8 @@ public final class LeaderBalancer {
   }
 
   private boolean transferIfUnbalanced(Replica replica) {
+    boolean isContended = stealMonitor.checkContention(System.nanoTime());
+    replica.setMachineContended(isContended);
     ReplicaStatus status = replica.getStatus();
     MembershipEntry membership = status.membership();
     if (!status.serving() || membership == null) {
@@ -51,8 +55,9 @@ public final class LeaderBalancer {
     var state =
         new BalancePolicy.LeaderState(
             new BalancePolicy.Tenure(status.report().term(), membership.index()),
-            listCandidates(status, membership),
-            replica.isShortOfCpu());
+            listCandidates(replica, status, membership),
+            replica.isShortOfCpu(),
+            isContended);
     var spread = new LeaderSpread(topology.getLayout(), topology.getViews());
     Optional<MemberName> target =
         policy.chooseTarget(state, spread, System.nanoTime()).map(MemberAddress::name);
@@ -60,9 +65,10 @@ public final class LeaderBalancer {
   }
 
   private static List<MemberAddress> listCandidates(
-      ReplicaStatus status, MembershipEntry membership) {
+      Replica replica, ReplicaStatus status, MembershipEntry membership) {
     return status.followers().stream()
         .filter(follower -> follower.role() == Role.VOTER && follower.responsive())
+        .filter(follower -> replica.isPeerWarm(follower.peer()))
         .<MemberAddress>mapMulti((follower, candidates) -> {
           Seat seat = membership.membership().findSeat(follower.peer().name());
           if (seat != null && !seat.isWitness() && seat.address() != null) {

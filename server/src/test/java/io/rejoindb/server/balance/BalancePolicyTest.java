@@ -28,6 +28,24 @@ class BalancePolicyTest {
   private final BalancePolicy policy =
       new BalancePolicy(GROUP, createMember(GROUP, 0), Timing.DEFAULT.warmUpTime(), new Random(1));
 
+  private boolean isContended;
+
+  @Test
+  void leavesAContendedMachineAtOnceAndThenBacksOff() {
+    LeaderSpread spread = createSpread(0, 1, 2);
+    isContended = true;
+
+    assertThat(IntStream.range(0, 100).filter(second -> runCheck(spread, 1, second).isPresent()))
+        .containsExactly(0, 20, 60);
+  }
+
+  @Test
+  void staysOnAContendedMachineIfTheCandidateHasTwiceTheLeaders() {
+    isContended = true;
+
+    assertThat(runCheck(createSpread(0, 2, 2), 1, 0)).isEmpty();
+  }
+
   @Test
   void staysIfTheDifferenceIsOne() {
     LeaderSpread spread = createSpread(0, 0, 2);
@@ -96,7 +114,7 @@ class BalancePolicyTest {
 
   private Optional<MemberAddress> runCheck(LeaderSpread spread, long membershipIndex, int second) {
     var tenure = new BalancePolicy.Tenure(Term.ZERO, new LogIndex(membershipIndex));
-    var state = new BalancePolicy.LeaderState(tenure, List.of(CANDIDATE), false);
+    var state = new BalancePolicy.LeaderState(tenure, List.of(CANDIDATE), false, isContended);
     return policy.chooseTarget(state, spread, Duration.ofSeconds(second).toNanos());
   }
 
