@@ -22,7 +22,10 @@ public final class RemoteImage implements ImageSource {
   /** Verifying a checkpoint reads all of it. A source that takes longer is given up. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(10);
 
-  private final Deque<ChunkRequest> pendingChunks = new ArrayDeque<>();
+  private record PendingChunk(ChunkRequest request, long requestNanos) {}
+
+  private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
+  private final ChunkWindow window = new ChunkWindow();
   private final FrameConnection connection;
   private final ImageManifest manifest;
   private boolean verificationRequested;
@@ -56,19 +59,27 @@ public final class RemoteImage implements ImageSource {
   }
 
   @Override
+  public int getPrefetchLimit() {
+    return window.getSize();
+  }
+
+  @Override
   public void prefetchChunk(ChunkRequest request) {
-    pendingChunks.add(request);
+    pendingChunks.add(new PendingChunk(request, System.nanoTime()));
     connection.send(new ImageMessage.ReadChunk(request), ImageMessage::write);
   }
 
   @Override
   public Chunk readChunk(ChunkRequest request) throws IOException {
-    if (!request.equals(pendingChunks.peek())) {
+    if (pendingChunks.isEmpty() || !request.equals(pendingChunks.element().request())) {
       discardPendingChunks();
       prefetchChunk(request);
     }
-    pendingChunks.remove();
-    return receive(connection, ImageMessage.ChunkRead.class).chunk();
+    long requestNanos = pendingChunks.remove().requestNanos();
+    Chunk chunk = receive(connection, ImageMessage.ChunkRead.class).chunk();
+    byte[] bytes = chunk.bytes();
+    window.recordChunk(bytes == null ? 0 : bytes.length, System.nanoTime() - requestNanos);
+    return chunk;
   }
 
   @Override

@@ -19,9 +19,6 @@ import java.util.Objects;
  * incremental.
  */
 public final class CheckpointCopier {
-  /** Lets the source's read, the network and the receiver's write overlap. */
-  private static final int MAX_PENDING_CHUNK_COUNT = 8;
-
   private final ImageSource source;
   private final List<ImageFile> files;
   private final Disk disk;
@@ -136,7 +133,7 @@ public final class CheckpointCopier {
 
   private void prefetchChunks(ImageFile file, String path) throws IOException {
     long start = offset + (long) pendingRequests.size() * chunkBytes;
-    while (start < file.sizeBytes() && pendingRequests.size() < MAX_PENDING_CHUNK_COUNT) {
+    while (start < file.sizeBytes() && pendingRequests.size() < source.getPrefetchLimit()) {
       int byteCount = (int) Math.min(chunkBytes, file.sizeBytes() - start);
       ChunkRequest request =
           localSizes.getOrDefault(file.name(), 0L) >= start + byteCount

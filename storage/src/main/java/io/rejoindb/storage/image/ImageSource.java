@@ -8,7 +8,15 @@ import java.util.List;
 
 /** One image, on this volume or behind a connection. Its contents do not change. */
 public interface ImageSource extends Closeable {
+  /** Lets the source's read, the network and the receiver's write overlap. */
+  int MAX_PREFETCH_LIMIT = 8;
+
   ImageManifest getManifest();
+
+  /** Returns how many chunks may be announced and not yet read. */
+  default int getPrefetchLimit() {
+    return MAX_PREFETCH_LIMIT;
+  }
 
   /** Announces a later {@link #readChunk}, so that a remote source can send the chunk meanwhile. */
   default void prefetchChunk(ChunkRequest request) {}
