@@ -20,7 +20,6 @@ import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +30,15 @@ final class Leader {
   private final Term term;
   private final LogIndex firstIndex;
   private final long startTime;
-  private long quorumLossTime = Timers.NEVER;
   private final ProgressTable followers;
+  private final QuorumMonitor quorumMonitor;
   private final Replicator replicator;
   private final WitnessReplicator witnessReplicator;
   private final CommitThrottle throttle;
   private final MembershipPlanner planner;
   private final ReadRounds reads;
   private final Handover handover;
+  private QuorumMonitor.State quorumState = QuorumMonitor.State.LIVE;
 
   /** Starts the term, whose first entry is the last one in {@code log}. */
   Leader(ReplicaContext context, ReplicatedLog log) {
@@ -48,6 +48,7 @@ final class Leader {
     this.firstIndex = log.getLastIndex();
     this.startTime = context.timers.now();
     this.followers = new ProgressTable(context, log);
+    this.quorumMonitor = new QuorumMonitor(context, followers);
     this.replicator = new Replicator(context, log, followers);
     this.witnessReplicator = new WitnessReplicator(context, log, followers);
     this.throttle = new CommitThrottle(context, followers);
@@ -80,6 +81,10 @@ final class Leader {
   /** Returns whether an entry of this term has committed, and with it all earlier ones. */
   boolean hasCommitted() {
     return log.getCommitIndex().isAtLeast(firstIndex);
+  }
+
+  boolean hasLiveQuorum() {
+    return quorumState == QuorumMonitor.State.LIVE;
   }
 
   void appendProposal(DataEntry entry) {
@@ -118,8 +123,12 @@ final class Leader {
   /** Returns false if the leader has lost its quorum and must step down. */
   boolean review() {
     followers.review();
-    if (hasLostQuorum()) {
+    quorumState = quorumMonitor.checkQuorum(isRecoveryUncommitted());
+    if (quorumState == QuorumMonitor.State.LOST) {
       return false;
+    }
+    if (!hasLiveQuorum()) {
+      reads.rejectAll();
     }
     replicator.review();
     handover.review();
@@ -236,27 +245,5 @@ final class Leader {
 
   private boolean isRecoveryUncommitted() {
     return followers.getLatestMembership().index().equals(firstIndex) && !hasCommitted();
-  }
-
-  /** A follower counts as alive for an election timeout, so only the extension is added here. */
-  private boolean hasLostQuorum() {
-    if (hasLiveQuorum()) {
-      quorumLossTime = Timers.NEVER;
-      return false;
-    }
-    long electionTimeout = context.timing.electionTimeout();
-    quorumLossTime =
-        Math.min(quorumLossTime, Math.max(context.timers.now(), startTime + electionTimeout));
-    return context.timers.isDue(
-        quorumLossTime + context.silenceTimeout.getNanos() - electionTimeout);
-  }
-
-  private boolean hasLiveQuorum() {
-    Membership membership = followers.getMembership();
-    if (isRecoveryUncommitted()) {
-      return Quorum.isReached(membership, seat -> seat.isPlaceholder() || followers.isAlive(seat))
-          && membership.countSeats(followers::isAlive) >= Quorum.getSize(membership);
-    }
-    return Quorum.isReached(membership, followers::isAlive);
   }
 }

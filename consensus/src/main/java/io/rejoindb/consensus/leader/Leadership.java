@@ -58,6 +58,11 @@ public final class Leadership {
     return leader != null;
   }
 
+  /** Returns whether this process still leads its term although no quorum answers. */
+  public boolean isQuorumSilent() {
+    return leader != null && !leader.hasLiveQuorum();
+  }
+
   public boolean isServing() {
     return session != null;
   }
@@ -185,7 +190,7 @@ public final class Leadership {
   }
 
   private void updateSession() {
-    if (leader == null || leader.getHandover().isActive()) {
+    if (leader == null || leader.getHandover().isActive() || !leader.hasLiveQuorum()) {
       endSession();
     } else if (session == null
         && leader.hasCommitted()

@@ -52,7 +52,9 @@ final class HostNotifier {
     if (leadership != null && leadership.isServing()) {
       return new LeaderHint(context.getName(), context.identity.address(), context.getTerm());
     }
-    return createHint(context.leaderContact.findLeader());
+    return leadership != null && leadership.isQuorumSilent()
+        ? null
+        : createHint(context.leaderContact.findLeader());
   }
 
   private @Nullable LeaderHint createHint(@Nullable Peer leader) {

@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements that a follower or a witness owes to the leader of the current term. */
@@ -17,6 +18,9 @@ public final class LeaderLink {
   private LogIndex reportedMatchIndex = LogIndex.ZERO;
   private boolean responseDue;
 
+  /** When the first message since the last response arrived. */
+  private long unansweredSinceTime = Timers.NEVER;
+
   LeaderLink(ReplicaContext context, LogView log) {
     this.context = context;
     this.log = log;
@@ -25,6 +29,7 @@ public final class LeaderLink {
       readRound = 0;
       reportedMatchIndex = LogIndex.ZERO;
       responseDue = false;
+      unansweredSinceTime = Timers.NEVER;
     });
   }
 
@@ -42,7 +47,11 @@ public final class LeaderLink {
     }
     leader = sender;
     context.leaderContact.recordContact(sender);
-    responseDue |= round > readRound;
+    long now = context.timers.now();
+    unansweredSinceTime = Math.min(unansweredSinceTime, now);
+    // Entries are acknowledged only after their sync, and heartbeats may be queued behind them.
+    responseDue |=
+        round > readRound || now - unansweredSinceTime >= context.timing.heartbeatInterval();
     readRound = Math.max(readRound, round);
     return true;
   }
@@ -60,6 +69,7 @@ public final class LeaderLink {
 
   void sendResponse(LogIndex matchIndex, Message.@Nullable Mismatch mismatch) {
     responseDue = false;
+    unansweredSinceTime = Timers.NEVER;
     if (leader != null) {
       reportedMatchIndex = matchIndex;
       context.send(

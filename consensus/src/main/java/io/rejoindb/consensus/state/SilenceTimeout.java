@@ -36,10 +36,10 @@ public final class SilenceTimeout {
   }
 
   /**
-   * Records a silence that a live leader has ended. One beyond the maximum was an outage, which a
-   * longer timeout would only have prolonged.
+   * Records a silence that a live leader or quorum has ended. One beyond the maximum was an outage,
+   * which a longer timeout would only have prolonged.
    */
-  void recordSilence(long duration) {
+  public void recordSilence(long duration) {
     if (2 * duration > timing.electionTimeout() + timing.heartbeatInterval()
         && duration < getMaximum()) {
       extendTo(Math.min(MARGIN_FACTOR * duration, getMaximum()));
@@ -53,7 +53,7 @@ public final class SilenceTimeout {
     }
   }
 
-  private long getMaximum() {
+  public long getMaximum() {
     return MAX_ELECTION_TIMEOUT_COUNT * timing.electionTimeout();
   }
 }
