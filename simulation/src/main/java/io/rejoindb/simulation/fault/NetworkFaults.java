@@ -33,7 +33,11 @@ final class NetworkFaults {
   }
 
   void isolate(ReplicaProcess process) {
-    separate(List.of(process.getAddress()), context.drawDuration());
+    isolate(process, context.drawDuration());
+  }
+
+  void isolate(ReplicaProcess process, long duration) {
+    separate(List.of(process.getAddress()), duration);
   }
 
   /** Separates {@code process} and a random share of the other addresses from the rest. */

@@ -109,12 +109,11 @@ final class VolumeFaults {
 
   void shrinkDisk(ReplicaProcess process) {
     SimulatedVolume volume = process.getVolume();
-    volume.limitCapacity(random.nextDouble(0.8, 2), cluster.getSettings().storage());
-    long isolationDuration = context.drawDuration();
-    networkFaults.isolateWithOthers(process, isolationDuration);
+    volume.limitCapacity(random.nextDouble(0.9, 1.9), cluster.getSettings().storage());
+    long isolationDuration = context.drawLongDuration();
+    networkFaults.isolate(process, isolationDuration);
     context.scheduleUndo(
-        isolationDuration + context.drawLongDuration(),
-        () -> volume.getDevice().setStoreCapacity(Long.MAX_VALUE));
+        4 * isolationDuration, () -> volume.getDevice().setStoreCapacity(Long.MAX_VALUE));
   }
 
   void hangDisk(ReplicaProcess process) {
