@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
@@ -13,6 +14,10 @@ import java.util.List;
 
 /** The log and the state store in one data directory, which are always replaced together. */
 record DataDirectory(Disk disk, String path) {
+  private interface MembershipReader {
+    List<MembershipEntry> readFrom(LogIndex firstIndex) throws IOException;
+  }
+
   String getLogPath() {
     return Disk.join(path, "log");
   }
@@ -37,6 +42,17 @@ record DataDirectory(Disk disk, String path) {
    * still to be applied, and returns what the core needs to know.
    */
   static LogSummary summarize(LogReader log, AppliedState applied) throws IOException {
+    return createSummary(
+        log, applied, firstIndex -> log.scanMemberships(firstIndex, log.getRange().lastIndex()));
+  }
+
+  /** Like {@link #summarize}, but leaves the verification of indexed entries to their replay. */
+  static LogSummary summarizeFromIndex(Log log, AppliedState applied) throws IOException {
+    return createSummary(log, applied, log::loadMemberships);
+  }
+
+  private static LogSummary createSummary(
+      LogReader log, AppliedState applied, MembershipReader reader) throws IOException {
     LogRange range = log.getRange();
     // Only durable entries are applied and only flushed ones compacted, so no crash explains this.
     if (!range.contains(applied.position())) {
@@ -53,13 +69,7 @@ record DataDirectory(Disk disk, String path) {
       memberships.add(applied.membership());
     }
     LogIndex appliedIndex = applied.position().index();
-    log.scanEntries(
-        appliedIndex.next(),
-        entry -> {
-          if (entry instanceof MembershipEntry membership) {
-            memberships.add(membership);
-          }
-        });
+    memberships.addAll(reader.readFrom(appliedIndex.next()));
     return new LogSummary(
         range.base(), range.termStarts(), range.lastIndex(), appliedIndex, memberships, true);
   }

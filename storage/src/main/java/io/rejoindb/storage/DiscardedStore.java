@@ -1,24 +1,16 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.consensus.codec.Decoder;
-import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.disk.Checksums;
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.storage.disk.ChecksummedFile;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What remains of a store that was deleted to make room for an image: a marker file with its
- * applied state, whose membership the log may no longer hold. The file is a CRC-32C of the rest, a
- * version byte and that state.
+ * applied state, whose membership the log may no longer hold.
  */
 final class DiscardedStore implements StateStore {
 
@@ -36,46 +28,17 @@ final class DiscardedStore implements StateStore {
   /** Atomically and durably writes the marker. From then on, the store's files do not count. */
   static DiscardedStore writeMarker(DataDirectory directory, AppliedState applied)
       throws IOException {
-    byte[] body =
-        Encoder.encode(
-            applied,
-            (out, state) -> {
-              out.writeByte(FORMAT_VERSION);
-              AppliedState.write(out, state);
-            });
-    ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + body.length);
-    contents.putInt(Checksums.compute(ByteBuffer.wrap(body))).put(body).flip();
-    Disk disk = directory.disk();
-    String path = Disk.join(directory.path(), MARKER_NAME);
-    String temporaryPath = path + ".new";
-    disk.delete(temporaryPath);
-    try (DiskFile file = disk.open(temporaryPath, Disk.OpenMode.WRITE)) {
-      file.write(contents, 0);
-      file.sync();
-    }
-    disk.rename(temporaryPath, path);
-    disk.syncDirectory(directory.path());
+    getMarkerFile(directory).writeValue(applied, AppliedState::write);
     return new DiscardedStore(applied);
   }
 
   /** Returns null if {@code directory} has no marker. */
   static @Nullable DiscardedStore readMarker(DataDirectory directory) throws IOException {
-    String path = Disk.join(directory.path(), MARKER_NAME);
-    ByteBuffer contents;
-    try {
-      contents = ByteBuffer.wrap(directory.disk().readAllBytes(path));
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-    if (contents.remaining() <= Integer.BYTES || contents.getInt() != Checksums.compute(contents)) {
-      throw new CorruptDataException(path + " fails its checksum");
-    }
-    int version = contents.get();
-    if (version != FORMAT_VERSION) {
-      throw new IOException(
-          path + " has format version " + version + ", expected " + FORMAT_VERSION);
-    }
-    return new DiscardedStore(Decoder.decode(contents, AppliedState::read));
+    return getMarkerFile(directory).readValue(in -> new DiscardedStore(AppliedState.read(in)));
+  }
+
+  private static ChecksummedFile getMarkerFile(DataDirectory directory) {
+    return new ChecksummedFile(directory.disk(), directory.path(), MARKER_NAME, FORMAT_VERSION);
   }
 
   @Override

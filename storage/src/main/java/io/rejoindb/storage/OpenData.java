@@ -27,10 +27,11 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
         return new OpenData(
             log,
             discarded,
-            DataDirectory.summarize(log, discarded.getAppliedState()).withoutStore());
+            DataDirectory.summarizeFromIndex(log, discarded.getAppliedState()).withoutStore());
       }
       store = stores.open(directory.disk(), directory.findStorePath());
-      return new OpenData(log, store, DataDirectory.summarize(log, store.getAppliedState()));
+      return new OpenData(
+          log, store, DataDirectory.summarizeFromIndex(log, store.getAppliedState()));
     } catch (IOException failure) {
       try (log;
           StateStore _ = store) {

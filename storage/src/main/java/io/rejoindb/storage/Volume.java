@@ -164,6 +164,7 @@ public final class Volume implements ImageProvider, Closeable {
       try {
         retention.compact(log, data.store(), disk.getAvailableBytes());
         log.prepareSegment();
+        log.saveMemberships(data.store().getFlushedIndex().next());
       } catch (DiskFullException full) {
         log.compact(data.store().getFlushedIndex(), 0);
       }

@@ -13,6 +13,8 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.kernel.SeededRandom;
@@ -135,8 +137,14 @@ class VolumeCrashTest {
       for (int i = random.nextInt(1, 4); i > 0; i--) {
         byte[] payload = new byte[(int) random.drawLogUniform(8, 3000)];
         random.nextBytes(payload);
-        log.add(
-            new DataEntry(new LogPosition(new Term(term), new LogIndex(log.size() + 1L)), payload));
+        LogPosition position = new LogPosition(new Term(term), new LogIndex(log.size() + 1L));
+        log.add(new DataEntry(position, payload));
+        if (random.drawChance(0.2)) {
+          log.add(
+              new MembershipEntry(
+                  new LogPosition(position.term(), position.index().next()),
+                  new Membership(List.of())));
+        }
       }
       return log;
     }
@@ -172,6 +180,14 @@ class VolumeCrashTest {
       acknowledged = matching.getFirst();
       interrupted = acknowledged;
       appliedCount = (int) summary.appliedIndex().value();
+      assertThat(summary.memberships())
+          .as("seed %d", seed)
+          .filteredOn(entry -> entry.index().isAfter(summary.appliedIndex()))
+          .isEqualTo(
+              acknowledged.log.stream()
+                  .skip(appliedCount)
+                  .filter(MembershipEntry.class::isInstance)
+                  .toList());
     }
   }
 }

@@ -15,7 +15,10 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 
-/** A file of a {@link LocalDisk}. Data passes through an aligned buffer of the calling thread. */
+/**
+ * A file of a {@link LocalDisk}. Data passes through an aligned buffer of the calling thread,
+ * except for a read into one that is aligned itself.
+ */
 final class LocalFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
   private static final OpenOption DIRECT = findDirectOption();
@@ -89,15 +92,24 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void read(ByteBuffer destination, long offset) throws IOException {
+    if (destination.isDirect()
+        && destination.alignmentOffset(destination.position(), BLOCK_SIZE) == 0) {
+      readAligned(destination, offset);
+    }
     while (destination.hasRemaining()) {
       ByteBuffer transfer = getTransferBuffer(destination.remaining());
-      channel.read(transfer, offset);
-      // A regular file returns fewer bytes than requested only at its end.
-      if (transfer.hasRemaining()) {
-        throw new EOFException(name + " ends before offset " + (offset + transfer.limit()));
-      }
+      readAligned(transfer, offset);
       offset += transfer.position();
       destination.put(transfer.flip());
+    }
+  }
+
+  private void readAligned(ByteBuffer destination, long offset) throws IOException {
+    long endOffset = offset + destination.remaining();
+    channel.read(destination, offset);
+    // A regular file returns fewer bytes than requested only at its end.
+    if (destination.hasRemaining()) {
+      throw new EOFException(name + " ends before offset " + endOffset);
     }
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.storage.log;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,17 +20,23 @@ public final class Log extends LogReader implements Closeable {
   /** A new segment is this fraction of the log, so a small log stays small on disk. */
   private static final int SEGMENT_GROWTH_DIVISOR = 4;
 
+  /** An unflushed log of up to this many full segments is read at a restart, and needs no index. */
+  private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
+
   private final SegmentPool pool;
   private SegmentWriter writer;
+  private MembershipIndex memberships;
 
   private Log(
       Disk disk,
       String directory,
       LogOptions options,
       LogLayout layout,
+      MembershipIndex memberships,
       SegmentPool pool,
       SegmentWriter writer) {
     super(disk, directory, options, layout);
+    this.memberships = memberships;
     this.pool = pool;
     this.writer = writer;
   }
@@ -45,7 +52,15 @@ public final class Log extends LogReader implements Closeable {
     SegmentPool pool = new SegmentPool(disk, directory, options, saltSeed, 1);
     SegmentWriter first = pool.takeSpare();
     LogLayout empty = new LogLayout(LogRange.createEmpty(base), List.of());
-    Log log = new Log(disk, directory, options, empty, pool, first);
+    Log log =
+        new Log(
+            disk,
+            directory,
+            options,
+            empty,
+            new MembershipIndex(base.index().next(), List.of()),
+            pool,
+            first);
     log.startSegment(first, base.index().next(), List.of());
     return log;
   }
@@ -64,7 +79,7 @@ public final class Log extends LogReader implements Closeable {
     tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
     SegmentWriter writer =
         new SegmentWriter(disk, directory, live.getLast(), options, tail.endOffset());
-    return new Log(disk, directory, options, tail.layout(), pool, writer);
+    return new Log(disk, directory, options, tail.layout(), tail.memberships(), pool, writer);
   }
 
   /**
@@ -113,6 +128,42 @@ public final class Log extends LogReader implements Closeable {
     releaseSegments(segments.subList(0, segmentCount));
   }
 
+  /**
+   * Returns the membership entries from {@code firstIndex} on. It reads only the entries that
+   * neither {@link #open} nor {@link #saveMemberships} has covered.
+   */
+  public synchronized List<MembershipEntry> loadMemberships(LogIndex firstIndex)
+      throws IOException {
+    if (memberships.firstIndex().isAfter(firstIndex)) {
+      MembershipIndex older = new MembershipIndex(firstIndex, List.of());
+      LogIndex scanIndex = firstIndex;
+      SavedMemberships saved = SavedMemberships.readFile(disk, directory);
+      if (saved != null && saved.covers(layout, firstIndex)) {
+        older = saved.index().removeBefore(firstIndex);
+        scanIndex = firstIndex.max(saved.nextSegment().firstIndex());
+      }
+      memberships =
+          older
+              .append(scanMemberships(scanIndex, memberships.firstIndex().previous()))
+              .append(memberships.entries());
+    }
+    return memberships.removeBefore(firstIndex).entries();
+  }
+
+  /** Saves the membership entries from {@code firstIndex} on, if that part of the log is long. */
+  public void saveMemberships(LogIndex firstIndex) throws IOException {
+    SavedMemberships saved;
+    synchronized (this) {
+      memberships = memberships.removeBefore(firstIndex);
+      Segment newest = layout.segments().getLast();
+      saved = new SavedMemberships(memberships.removeFrom(newest.firstIndex()), newest);
+    }
+    if (getSizeBytesFrom(firstIndex)
+        > (long) MAX_UNINDEXED_SEGMENT_COUNT * options.maxSegmentBytes()) {
+      saved.writeFile(disk, directory);
+    }
+  }
+
   /** Returns whether the next segment roll can proceed without preallocating. */
   public boolean hasSpareSegment() {
     return pool.hasSpare();
@@ -156,12 +207,14 @@ public final class Log extends LogReader implements Closeable {
   private synchronized void publishEntries(List<LogEntry> entries) {
     LogLayout current = layout;
     layout = current.append(entries);
+    memberships = memberships.append(entries);
   }
 
   private synchronized void publishSegment(Segment segment, List<LogEntry> entries) {
     LogLayout current = layout;
     LogLayout updated = current.startSegment(segment).append(entries);
     layout = updated;
+    memberships = memberships.removeFrom(segment.firstIndex()).append(entries);
     releaseSegments(
         current.segments().subList(updated.segments().size() - 1, current.segments().size()));
   }

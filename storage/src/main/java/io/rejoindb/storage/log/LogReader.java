@@ -2,6 +2,7 @@ package io.rejoindb.storage.log;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import java.io.EOFException;
@@ -82,12 +83,31 @@ public sealed class LogReader permits Log {
 
   /** Passes every entry from {@code firstIndex} on to {@code visitor}. Not during compaction. */
   public void scanEntries(LogIndex firstIndex, Consumer<LogEntry> visitor) throws IOException {
-    LogIndex lastIndex = getRange().lastIndex();
+    scanEntries(firstIndex, getRange().lastIndex(), visitor);
+  }
+
+  private void scanEntries(LogIndex firstIndex, LogIndex lastIndex, Consumer<LogEntry> visitor)
+      throws IOException {
     List<LogEntry> entries = readEntries(firstIndex, lastIndex, SCAN_BYTES);
     while (!entries.isEmpty()) {
       entries.forEach(visitor);
       entries = readEntries(entries.getLast().index().next(), lastIndex, SCAN_BYTES);
     }
+  }
+
+  /** Reads and verifies a range of entries, and returns its memberships. Not during compaction. */
+  public List<MembershipEntry> scanMemberships(LogIndex firstIndex, LogIndex lastIndex)
+      throws IOException {
+    List<MembershipEntry> memberships = new ArrayList<>();
+    scanEntries(
+        firstIndex,
+        lastIndex,
+        entry -> {
+          if (entry instanceof MembershipEntry membership) {
+            memberships.add(membership);
+          }
+        });
+    return memberships;
   }
 
   /** Adds a range of one segment to {@code entries}, and returns what is left of the byte limit. */

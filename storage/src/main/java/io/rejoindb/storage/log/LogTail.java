@@ -2,7 +2,10 @@ package io.rejoindb.storage.log;
 
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endOffset the end of the last intact batch in the layout's last segment
  * @param files every segment file in the directory, in ascending order
+ * @param memberships those of the layout's last segment
  */
-record LogTail(LogLayout layout, long endOffset, List<SegmentId> files) {
+record LogTail(
+    LogLayout layout, long endOffset, List<SegmentId> files, MembershipIndex memberships) {
+
+  /** On a busy disk, each read waits behind other writes for about as long, whatever its size. */
+  private static final int BUFFERS_PER_READ = 16;
+
   /** Scans and syncs the log in {@code directory}, without modifying it. */
   static LogTail scan(Disk disk, String directory, LogOptions options) throws IOException {
     if (!disk.isDirectory(directory)) {
@@ -29,21 +38,30 @@ record LogTail(LogLayout layout, long endOffset, List<SegmentId> files) {
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingLong(SegmentId::number))
             .toList();
-    for (SegmentId id : files.reversed()) {
-      try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0)) {
-        LogLayout layout = readLayout(reader, id);
-        if (layout != null) {
-          reader.sync();
-          return new LogTail(removeCompacted(layout, files), reader.getOffset(), files);
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer =
+          arena
+              .allocate(
+                  Math.min(
+                      (long) BUFFERS_PER_READ * options.bufferBytes(), options.maxSegmentBytes()),
+                  LocalDisk.BLOCK_SIZE)
+              .asByteBuffer();
+      for (SegmentId id : files.reversed()) {
+        try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0, buffer)) {
+          LogTail tail = readTail(reader, id, files);
+          if (tail != null) {
+            reader.sync();
+            return tail;
+          }
         }
       }
     }
     throw new CorruptDataException(directory + " has no readable segment");
   }
 
-  /** Returns the layout after the segment's last intact batch, or null if it has none. */
-  private static @Nullable LogLayout readLayout(SegmentReader reader, SegmentId id)
-      throws IOException {
+  /** Returns the tail after the segment's last intact batch, or null if it has none. */
+  private static @Nullable LogTail readTail(
+      SegmentReader reader, SegmentId id, List<SegmentId> files) throws IOException {
     Batch batch = reader.readBatch();
     if (batch == null) {
       reader.checkNoLaterBatch();
@@ -58,15 +76,18 @@ record LogTail(LogLayout layout, long endOffset, List<SegmentId> files) {
     if (reader.getSizeBytes() < layout.segments().getLast().sizeBytes()) {
       throw reader.describeCorruption("the file was cut to " + reader.getSizeBytes() + " bytes");
     }
+    MembershipIndex memberships =
+        new MembershipIndex(layout.segments().getLast().firstIndex(), List.of());
     try {
       for (; batch != null; batch = reader.readBatch()) {
         layout = layout.append(batch.entries());
+        memberships = memberships.append(batch.entries());
       }
     } catch (IllegalArgumentException broken) {
       throw reader.describeCorruption(broken.toString());
     }
     reader.checkNoLaterBatch();
-    return layout;
+    return new LogTail(removeCompacted(layout, files), reader.getOffset(), files, memberships);
   }
 
   /**

@@ -19,12 +19,22 @@ final class SegmentReader implements Closeable {
   private final String path;
   private final LogOptions options;
   private final long sizeBytes;
-  private ByteBuffer window = ByteBuffer.allocate(0);
+  private final int readAheadBytes;
+  private ByteBuffer window;
   private long windowOffset;
   private long offset;
 
   SegmentReader(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
       throws IOException {
+    this(disk, directory, id, options, offset, ByteBuffer.allocate(0));
+  }
+
+  /** Creates a reader that overwrites {@code buffer}, and reads at least as much at a time. */
+  SegmentReader(
+      Disk disk, String directory, SegmentId id, LogOptions options, long offset, ByteBuffer buffer)
+      throws IOException {
+    this.window = buffer.limit(0);
+    this.readAheadBytes = Math.max(options.bufferBytes(), buffer.capacity());
     this.id = id;
     this.path = id.getPath(directory);
     this.options = options;
@@ -98,8 +108,7 @@ final class SegmentReader implements Closeable {
 
   private ByteBuffer load(long start, int byteCount) throws IOException {
     if (start < windowOffset || start + byteCount > windowOffset + window.limit()) {
-      int windowBytes =
-          (int) Math.min(Math.max(byteCount, options.bufferBytes()), sizeBytes - start);
+      int windowBytes = (int) Math.min(Math.max(byteCount, readAheadBytes), sizeBytes - start);
       if (window.capacity() < windowBytes) {
         window = ByteBuffer.allocate(windowBytes);
       }
