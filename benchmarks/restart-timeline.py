@@ -15,6 +15,7 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+BENCHMARKS_DIRECTORY = Path(__file__).resolve().parent
 MEMBER_COUNT = 3
 PORTS_PER_PROCESS = 3
 PIPELINE_BYTES = 2 << 20
@@ -27,8 +28,9 @@ class Member:
         self.name = f"timeline-0-{index}"
         self.port = options.base_port + PORTS_PER_PROCESS * index
         self.log_path = options.directory / f"{self.name}.log"
+        self.volume_path = options.directory / self.name
         self.command = [options.launcher, "replica", "--config", options.directory / "cluster.toml",
-                        "--name", self.name, "--volume", options.directory / self.name]
+                        "--name", self.name, "--volume", self.volume_path]
         self.start_process()
 
     def start_process(self):
@@ -101,6 +103,9 @@ def measure_restarts(options, members, key_count):
             follower = min((member for member in members if member is not leader),
                            key=lambda member: member.start_time)
             follower.stop_process(stop_signal)
+            if options.evict_page_cache:
+                subprocess.run([BENCHMARKS_DIRECTORY / "evict-page-cache.py", follower.volume_path, "sleep", "0.1"],
+                               check=True)
             follower.start_process()
             timeline = follower.wait_until_proven()
             signal_durations.append(timeline[-1])
@@ -112,10 +117,11 @@ def measure_restarts(options, members, key_count):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, metavar="DIRECTORY")
-    parser.add_argument("--launcher", default=Path(__file__).resolve().parent.parent / "rejoindb")
+    parser.add_argument("--launcher", default=BENCHMARKS_DIRECTORY.parent / "rejoindb")
     parser.add_argument("--data-mib", type=int, default=7680)
     parser.add_argument("--burst-mib", type=int, default=512)
     parser.add_argument("--value-bytes", type=int, default=1024)
+    parser.add_argument("--evict-page-cache", action="store_true")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--base-port", type=int, default=23000)
     return parser.parse_args()

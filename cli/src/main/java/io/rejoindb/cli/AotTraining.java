@@ -14,7 +14,9 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.lifecycle.ServerProcess;
 import io.rejoindb.server.warmup.LeaderWarmUp;
@@ -64,6 +66,7 @@ final class AotTraining {
   }
 
   private void runSteps() throws IOException, InterruptedException {
+    ServerMain.prepareJvm(MemberKind.DATA);
     LeaderWarmUp.run();
     startMembers();
     ClusterInitializer.initialize(admin, new Poller(STEP_TIMEOUT, _ -> {}));

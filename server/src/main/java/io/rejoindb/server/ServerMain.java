@@ -3,6 +3,7 @@ package io.rejoindb.server;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.lifecycle.ServerProcess;
+import io.rejoindb.server.transport.Credentials;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.security.Security;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +22,7 @@ public final class ServerMain {
    * SIGINT request an orderly stop.
    */
   public static int run(ServerOptions options) {
-    // A name may point to another address at any time.
-    Security.setProperty("networkaddress.cache.ttl", "0");
-    Security.setProperty("networkaddress.cache.negative.ttl", "0");
-    if (options.kind() == MemberKind.DATA) {
-      Thread.ofPlatform().name("preload").daemon().start(ServerMain::loadNativeCode);
-    }
+    prepareJvm(options.kind());
     ServerProcess process = new ServerProcess(options, System.err::println);
     CompletableFuture<ExitCode> exitCode = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> process.reportFailure(failure));
@@ -38,6 +34,18 @@ public final class ServerMain {
       exitCode.complete(ExitCode.INTERNAL_ERROR);
     }
     return exitCode.join().getValue();
+  }
+
+  /** Sets JVM-wide options, and starts the one-time work that needs no configuration. */
+  public static void prepareJvm(MemberKind kind) {
+    Thread.Builder preloadThreads = Thread.ofPlatform().name("preload").daemon();
+    if (kind == MemberKind.DATA) {
+      preloadThreads.start(ServerMain::loadNativeCode);
+    }
+    // A name may point to another address at any time.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    preloadThreads.start(Credentials::loadProviders);
   }
 
   /** Overlaps what the volume needs with the start of the network. */

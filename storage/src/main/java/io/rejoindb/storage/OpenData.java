@@ -5,6 +5,10 @@ import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 
 /**
  * The open log and store of a data directory.
@@ -12,32 +16,66 @@ import java.io.IOException;
  * @param summary the state at the time of opening
  */
 record OpenData(Log log, StateStore store, LogSummary summary) implements Closeable {
-  /** Opens both, or leaves neither open. */
+  /** Opens both, or leaves neither open. The log is opened on {@code executor}. */
   static OpenData open(
-      DataDirectory directory, StateStore.Factory stores, LogOptions options, long saltSeed)
+      DataDirectory directory,
+      StateStore.Factory stores,
+      LogOptions options,
+      long saltSeed,
+      Executor executor)
       throws IOException {
-    Log log = Log.open(directory.disk(), directory.getLogPath(), options, saltSeed);
+    CompletableFuture<Log> openedLog =
+        CompletableFuture.supplyAsync(() -> openLog(directory, options, saltSeed), executor);
     StateStore store = null;
     try {
-      DiscardedStore discarded = DiscardedStore.readMarker(directory);
-      if (discarded != null) {
-        // The process that wrote the marker may have died before it synced or deleted anything.
-        directory.disk().syncDirectory(directory.path());
-        directory.disk().deleteRecursively(directory.getStorePath());
-        return new OpenData(
-            log,
-            discarded,
-            DataDirectory.summarizeFromIndex(log, discarded.getAppliedState()).withoutStore());
+      // A direct executor has failed by now, and nothing more may then be written.
+      if (openedLog.isDone()) {
+        joinLog(openedLog);
       }
-      store = stores.open(directory.disk(), directory.findStorePath());
+      store = openStore(directory, stores);
+      Log log = joinLog(openedLog);
+      LogSummary summary = DataDirectory.summarizeFromIndex(log, store.getAppliedState());
       return new OpenData(
-          log, store, DataDirectory.summarizeFromIndex(log, store.getAppliedState()));
+          log, store, store instanceof DiscardedStore ? summary.withoutStore() : summary);
     } catch (IOException failure) {
-      try (log;
+      try (Log _ = openedLog.exceptionally(_ -> null).join();
           StateStore _ = store) {
         throw failure;
       }
     }
+  }
+
+  private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed) {
+    try {
+      return Log.open(directory.disk(), directory.getLogPath(), options, saltSeed);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Log joinLog(CompletableFuture<Log> openedLog) throws IOException {
+    try {
+      return openedLog.join();
+    } catch (CompletionException wrapper) {
+      switch (wrapper.getCause()) {
+        case UncheckedIOException failure -> throw failure.getCause();
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        case null, default -> throw wrapper;
+      }
+    }
+  }
+
+  private static StateStore openStore(DataDirectory directory, StateStore.Factory stores)
+      throws IOException {
+    DiscardedStore discarded = DiscardedStore.readMarker(directory);
+    if (discarded == null) {
+      return stores.open(directory.disk(), directory.findStorePath());
+    }
+    // The process that wrote the marker may have died before it synced or deleted anything.
+    directory.disk().syncDirectory(directory.path());
+    directory.disk().deleteRecursively(directory.getStorePath());
+    return discarded;
   }
 
   @Override

@@ -52,6 +52,7 @@ public final class Volume implements ImageProvider, Closeable {
   private final VolumeRoot root;
   private final StateStore.Factory stores;
   private final StorageOptions options;
+  private final Executor openExecutor;
   private final AtomicLong nextSaltSeed;
   private final AtomicLong exportCount = new AtomicLong();
   private final LogRetention retention;
@@ -64,12 +65,18 @@ public final class Volume implements ImageProvider, Closeable {
   private boolean closed;
 
   private Volume(
-      Disk disk, VolumeRoot root, StateStore.Factory stores, StorageOptions options, long saltSeed)
+      Disk disk,
+      VolumeRoot root,
+      StateStore.Factory stores,
+      StorageOptions options,
+      long saltSeed,
+      Executor openExecutor)
       throws IOException {
     this.disk = disk;
     this.root = root;
     this.stores = stores;
     this.options = options;
+    this.openExecutor = openExecutor;
     this.nextSaltSeed = new AtomicLong(saltSeed);
     this.retention = new LogRetention(options);
     this.data = root.openData(new ReplicaDataFormat());
@@ -89,13 +96,25 @@ public final class Volume implements ImageProvider, Closeable {
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
+    return open(disk, owner, stores, options, random, Runnable::run);
+  }
+
+  /** Opens the volume, and scans its log on {@code executor} while this thread opens the store. */
+  public static Volume open(
+      Disk disk,
+      VolumeOwner owner,
+      StateStore.Factory stores,
+      StorageOptions options,
+      RandomGenerator random,
+      Executor executor)
+      throws IOException {
     VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
     for (String name : disk.list(Disk.ROOT)) {
       if (name.startsWith(EXPORT_PREFIX)) {
         disk.deleteRecursively(name);
       }
     }
-    Volume volume = new Volume(disk, root, stores, options, random.nextLong());
+    Volume volume = new Volume(disk, root, stores, options, random.nextLong(), executor);
     try {
       volume.saveState(volume.getState().withNewGeneration(GenerationId.draw(random)));
     } catch (IOException failure) {
@@ -342,7 +361,11 @@ public final class Volume implements ImageProvider, Closeable {
     @Override
     public OpenData open(String path) throws IOException {
       return OpenData.open(
-          new DataDirectory(disk, path), stores, options.log(), nextSaltSeed.incrementAndGet());
+          new DataDirectory(disk, path),
+          stores,
+          options.log(),
+          nextSaltSeed.incrementAndGet(),
+          openExecutor);
     }
   }
 }

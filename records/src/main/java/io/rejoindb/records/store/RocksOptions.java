@@ -81,7 +81,8 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setMaxBackgroundJobs(MIN_BACKGROUND_JOB_COUNT)
         .setAllowConcurrentMemtableWrite(false)
-        .setMaxFileOpeningThreads(1)
+        // These exist only during the open, which reads the end of every table.
+        .setMaxFileOpeningThreads(8)
         // Writes files back steadily, so that a flush does not delay the log's fsync.
         .setBytesPerSync(1 << 20)
         .setAllowFAllocate(false)

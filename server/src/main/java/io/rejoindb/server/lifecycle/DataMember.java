@@ -113,7 +113,12 @@ final class DataMember implements Member {
     VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
     Volume volume =
         Volume.open(
-            disk, owner, records.getStoreFactory(), StorageOptions.DEFAULT, node.getRandom());
+            disk,
+            owner,
+            records.getStoreFactory(),
+            StorageOptions.DEFAULT,
+            node.getRandom(),
+            node.getBlockingExecutor());
     if (volume.getCorruptionFoundAtOpen() != null) {
       node.logEvent(LifecycleEvent.VOLUME_CORRUPT, volume.getCorruptionFoundAtOpen());
     }

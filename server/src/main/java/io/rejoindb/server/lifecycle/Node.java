@@ -65,10 +65,15 @@ final class Node implements NodeHandle {
     this.options = options;
     this.signals = signals;
     this.eventLog = eventLog;
-    // Netty initializes while this thread reads the configuration and sets up cryptography.
+    // Netty initializes while this thread reads the configuration.
     CompletableFuture<EventLoop> startedLoop =
         CompletableFuture.supplyAsync(
-            () -> Channels.createEventLoop("core"), getBlockingExecutor());
+            () -> {
+              EventLoop loop = Channels.createEventLoop("core");
+              Channels.initializeChannelClasses();
+              return loop;
+            },
+            getBlockingExecutor());
     config = ClusterConfig.load(options.configFile());
     groups = findGroups(config, options);
     addressBook = AddressBook.open(config, options.addressFile());

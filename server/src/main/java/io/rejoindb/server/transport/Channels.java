@@ -25,6 +25,11 @@ public final class Channels {
     return new SingleThreadIoEventLoop(null, threadFactory, PersistentEpollHandler::new);
   }
 
+  /** Does the one-time work of the first channel ahead of it. */
+  public static void initializeChannelClasses() {
+    new EpollServerSocketChannel().unsafe().closeForcibly();
+  }
+
   public static Bootstrap createClientBootstrap(EventLoop eventLoop) {
     return new Bootstrap()
         .group(eventLoop)

@@ -2,6 +2,7 @@ package io.rejoindb.server.transport;
 
 import io.rejoindb.consensus.model.ClusterId;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
@@ -21,9 +22,21 @@ public final class Credentials {
     this.clusterId = clusterId;
     this.self = self;
     this.random = random;
+    this.mac = createMac(secret);
+  }
+
+  /** Does the one-time work of the first credentials and nonce ahead of them. */
+  public static void loadProviders() {
+    byte[] secret = new byte[Long.BYTES];
+    new SecureRandom().nextBytes(secret);
+    createMac(secret);
+  }
+
+  private static Mac createMac(byte[] secret) {
     try {
-      mac = Mac.getInstance(ALGORITHM);
+      Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec(secret, ALGORITHM));
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JVM does not provide " + ALGORITHM, e);
     }
