@@ -1,0 +1,42 @@
+# A snapshot that does not fit beside the old store
+
+## Problem
+
+In the [full-size run](full-size-run.md), two voters with about 10 GB of old store on 24 GB disks needed a 19 GB image.
+Each copied until its disk was full, deleted the copy, and started again a heartbeat later. Nothing said how much space was
+missing. Checking first and backing off stops the damage, but the member still never catches up, although its data would fit.
+
+## Options
+
+| Option | Decision |
+| --- | --- |
+| Only report the shortage | It remains the last resort. Alone, it makes every volume need twice its data |
+| Rejoin as an empty volume, once a committed membership has made the member a learner | Rejected on paper; see below |
+| Delete the store, and keep the identity, the log and the applied membership | Chosen |
+| Replace the store file by file | Members have no files in common, so the old store is useless after the first deletion anyway |
+
+The first guess was the second option, because a learner's acknowledgements do not count. It weakens P1 in two ways.
+
+- **A wrong answer.** D and E are `ABSENT`. D returns and becomes a voter. C falls behind, is demoted and empties itself. The power
+  fails, A and B roll back to before D's return, E starts on its old volume, and D is slow. A, B and E match, C has reported, and
+  nobody knows that D must be heard. Only two disks were damaged. C's old log would have shown D's return.
+  `ROLL_BACK_TWO_BESIDE_DISCARDED_STORE` is this trace, and the mutant `LOG_DISCARDED_WITH_STORE` fails it.
+- **A needless forced recovery.** Two members have emptied themselves, one real disk fails, and the power is cut: two volumes match.
+  With the logs kept, even two failed disks need no operator (`WIPE_TWO_BESIDE_DISCARDED_STORES`).
+
+Elections and recoveries read a volume's generations, term, last position and memberships, never its records. The records matter
+only to a member that leads or is copied from, and a log that lacks a committed entry cannot be the best one within the fault bound.
+The image's applied position is such an entry, so its manifest is all the proof that is needed. No message and no membership step
+was added: to its peers, a member without a store is one that loses every append. A voter need not be demoted first, which a
+group without a spare voter could not do.
+
+## The price
+
+If three disks are lost while the other two members are between deleting and installing, `force-recover` has no outdated copy to
+start from, and the group needs a backup. The store is therefore deleted only when that makes the image fit.
+
+## What was wrong
+
+- The first random fault isolated the member too briefly: 63 of 20,000 seeds deleted a store. Now 179 do. No seed failed in either run.
+- Waiting for a snapshot offer is not enough. A new leader that still has its whole log never sends one, so a member without a
+  store asks that leader after an election timeout. This was found by reading.
