@@ -16,6 +16,7 @@ import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -175,9 +176,12 @@ public final class Campaign {
   /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */
   private long getStagger() {
     Membership membership = getMembership();
-    int rank = context.getRank(membership, requireNonNull(membership.findSeat(context.getName())));
+    Seat ownSeat = requireNonNull(membership.findSeat(context.getName()));
+    Comparator<Seat> order =
+        Comparator.comparingInt(context::countLeadersAt)
+            .thenComparingInt(seat -> context.getRank(membership, seat));
     int rivalCount =
-        membership.countSeats(seat -> isRival(seat) && context.getRank(membership, seat) < rank);
+        membership.countSeats(seat -> isRival(seat) && order.compare(seat, ownSeat) < 0);
     return (rivalCount + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
   }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Transfers leadership: waits until the target has the whole log, then tells it to campaign. */
 final class Handover {
+  /** A voter that is not warm is a worse target than one beside another leader, but not two. */
+  private static final double COLD_LOAD = 1.5;
+
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final ProgressTable followers;
@@ -67,7 +70,7 @@ final class Handover {
                     && (name == null || voter.getPeer().name().equals(name)))
             .max(
                 Comparator.comparing((Progress voter) -> !voter.getPeer().equals(failedTarget))
-                    .thenComparing(voter -> voter.getReport().has(Report.Flag.WARM))
+                    .thenComparingDouble(voter -> -estimateLoad(voter))
                     .thenComparingLong(this::getAdmissionNumber)
                     .thenComparingInt(this::getSeatDistance)
                     .thenComparing(Progress::getMatchIndex));
@@ -86,8 +89,17 @@ final class Handover {
 
   /** In a rolling restart, the members with the highest generation number have had their turn. */
   private long getAdmissionNumber(Progress voter) {
-    Seat seat = requireNonNull(followers.getMembership().findSeat(voter.getPeer().name()));
-    return requireNonNull(seat.generation()).number();
+    return requireNonNull(getSeat(voter).generation()).number();
+  }
+
+  /** Returns how slow {@code voter} would be as the leader, in leaders on its machine. */
+  private double estimateLoad(Progress voter) {
+    boolean isWarm = voter.getReport().has(Report.Flag.WARM);
+    return context.countLeadersAt(getSeat(voter)) + (isWarm ? 0 : COLD_LOAD);
+  }
+
+  private Seat getSeat(Progress voter) {
+    return requireNonNull(followers.getMembership().findSeat(voter.getPeer().name()));
   }
 
   /** A rolling restart in ascending or descending seat order reaches the farthest seat last. */

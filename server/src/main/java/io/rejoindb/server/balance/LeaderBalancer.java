@@ -47,6 +47,7 @@ public final class LeaderBalancer {
   private boolean transferIfUnbalanced(Replica replica) {
     boolean isContended = stealMonitor.checkContention(System.nanoTime());
     replica.setMachineContended(isContended);
+    replica.setLeaderCounter(topology::countLeadersAt);
     ReplicaStatus status = replica.getStatus();
     MembershipEntry membership = status.membership();
     if (!status.serving() || membership == null) {
