@@ -7,4 +7,5 @@ record IoContext(
     EventLoop eventLoop,
     IoResources resources,
     ClientSettings settings,
-    ClusterIdentity identity) {}
+    ClusterIdentity identity,
+    ProbeBudget probeBudget) {}

@@ -49,6 +49,7 @@ final class LeaderSearch {
   private final Map<ServerAddress, Connection> connections = new HashMap<>();
   private final @Nullable ServerAddress suspect;
   private final List<ServerAddress> unprobedMembers = new ArrayList<>();
+  private @Nullable ServerAddress lastHint;
   private boolean isStopped;
 
   LeaderSearch(
@@ -140,10 +141,20 @@ final class LeaderSearch {
     }
     scheduleProbe(connection, () -> repeatProbe(connection));
     if (error.code().equals("MOVED")) {
-      listener.onMemberHint(GroupRouter.parseRedirect(error));
+      followHint(GroupRouter.parseRedirect(error));
     } else {
       listener.onProbeFailed(new ErrorReplyException(error));
     }
+  }
+
+  /** A member that is named for the first time is probed at once, even if it is in a backoff. */
+  private void followHint(ServerAddress hint) {
+    Connection connection = connections.get(hint);
+    if (!hint.equals(lastHint) && connection != null && connection.isClosed()) {
+      connect(hint);
+    }
+    lastHint = hint;
+    listener.onMemberHint(hint);
   }
 
   private void repeatProbe(Connection connection) {
@@ -161,19 +172,18 @@ final class LeaderSearch {
 
   private void scheduleProbe(Connection connection, Runnable probe) {
     long minBackoffNanos = suspect == null ? MIN_BACKOFF_NANOS : SUSPECT_INTERVAL_NANOS;
-    long backoffNanos = getDurationNanos(System.nanoTime()) / BACKOFF_DIVISOR;
+    long backoffNanos =
+        Math.min(getDurationNanos(System.nanoTime()) / BACKOFF_DIVISOR, MAX_BACKOFF_NANOS);
+    long pauseNanos =
+        Math.max(Math.max(minBackoffNanos, backoffNanos), context.probeBudget().beginPause());
     Runnable task =
         () -> {
+          context.probeBudget().endPause();
           if (isCurrent(connection)) {
             probe.run();
           }
         };
-    context
-        .eventLoop()
-        .schedule(
-            task,
-            Math.max(minBackoffNanos, Math.min(backoffNanos, MAX_BACKOFF_NANOS)),
-            TimeUnit.NANOSECONDS);
+    context.eventLoop().schedule(task, pauseNanos, TimeUnit.NANOSECONDS);
   }
 
   private boolean isCurrent(Connection connection) {

@@ -42,7 +42,8 @@ public final class RejoinClient implements AutoCloseable {
         IntStream.range(0, eventLoops.size())
             .mapToObj(index ->
                 new Dispatcher(
-                    new IoContext(eventLoops.get(index), resources, settings, identity),
+                    new IoContext(
+                        eventLoops.get(index), resources, settings, identity, new ProbeBudget()),
                     () ->
                         new LoadShedder(
                             settings.maxQueuedCalls(),
