@@ -3,6 +3,7 @@ package io.rejoindb.server.lifecycle;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.rejoindb.config.Ports;
 import io.rejoindb.server.http.HttpChannelInitializer;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -10,6 +11,7 @@ import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.transport.Channels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The three ports of a process. The holder of the volume's lock binds the client and peer ports in
@@ -24,6 +26,10 @@ final class Listeners {
   private final Member member;
   private final List<PortListener> requiredListeners;
   private final PortListener httpListener;
+
+  /** HTTP and TLS handshakes run too rarely to be compiled, and would delay the core's loop. */
+  private final EventLoop httpEventLoop = Channels.createEventLoop("http-io");
+
   private int lockAttemptCount;
   private boolean listening;
 
@@ -43,7 +49,7 @@ final class Listeners {
             addresses.getSocketAddress(Ports.getHttpPort(addresses.listenAddress())),
             address ->
                 Channels.createServerBootstrap()
-                    .group(node.getEventLoop())
+                    .group(httpEventLoop)
                     .childHandler(
                         new ChannelInitializer<>() {
                           @Override
@@ -88,5 +94,6 @@ final class Listeners {
   void close() {
     requiredListeners.forEach(PortListener::close);
     httpListener.close();
+    httpEventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

@@ -113,11 +113,14 @@ final class InProcessCluster {
     return start(name, getVolume(name), null);
   }
 
-  Run start(String name, Path volume, Address listenAddress) {
+  ServerOptions createOptions(String name, Path volume, Address listenAddress) {
     MemberKind kind = name.contains("witness") ? MemberKind.WITNESS : MemberKind.DATA;
-    ServerOptions options =
-        new ServerOptions(
-            kind, config.getFile(), new MemberName(name), volume, listenAddress, null, null);
+    return new ServerOptions(
+        kind, config.getFile(), new MemberName(name), volume, listenAddress, null, null);
+  }
+
+  Run start(String name, Path volume, Address listenAddress) {
+    ServerOptions options = createOptions(name, volume, listenAddress);
     List<String> logLines = new CopyOnWriteArrayList<>();
     ServerProcess process = new ServerProcess(options, logLines::add);
     Run run = new Run(process, new FutureTask<>(process::run), logLines);
