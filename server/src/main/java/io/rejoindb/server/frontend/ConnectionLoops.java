@@ -27,7 +27,7 @@ final class ConnectionLoops {
   private static final long NANOS_PER_WORK_UNIT = TimeUnit.MICROSECONDS.toNanos(25);
 
   private static final int MIN_BACKLOG_COMMAND_COUNT = 16;
-  private static final long COOLING_INTERVAL_SECONDS = 10;
+  private static final long COOLING_INTERVAL_SECONDS = 2;
   private static final long LIGHT_WORK_PER_SECOND = 2_500;
 
   private final ConnectionLoop coreLoop;

@@ -1,0 +1,31 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ConnectionLoopsTest {
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final ConnectionLoops loops = new ConnectionLoops(channel.eventLoop(), 1);
+
+  @Test
+  void returnsToTheCoreLoopTwoSecondsAfterHeavyLoad() {
+    channel.freezeTime();
+    loops.recordWork(loops.getCoreLoop(), 10_000, System.nanoTime());
+    runLoad(3_000, 3_000, 3_000, 3_000);
+    assertThat(loops.chooseLoop(1)).isNotEqualTo(loops.getCoreLoop());
+
+    runLoad(775, 775);
+    assertThat(loops.chooseLoop(1)).isEqualTo(loops.getCoreLoop());
+  }
+
+  private void runLoad(int... requestCountPerSecond) {
+    for (int requestCount : requestCountPerSecond) {
+      loops.recordWork(loops.chooseLoop(1), requestCount, System.nanoTime());
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runScheduledPendingTasks();
+    }
+  }
+}
