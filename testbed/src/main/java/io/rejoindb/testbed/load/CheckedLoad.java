@@ -95,6 +95,7 @@ public final class CheckedLoad implements AutoCloseable {
       }
       Duration warmUp = options.computeWarmUp();
       if (warmUp.isPositive()) {
+        load.recorder.startWarmUp(HistoryClock.getNanos());
         load.changePacing(options.pacing());
         Thread.sleep(warmUp);
         load.startPhase(FIRST_PHASE);

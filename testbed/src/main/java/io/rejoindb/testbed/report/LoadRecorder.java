@@ -35,6 +35,14 @@ public final class LoadRecorder {
     stallTrackers = Stream.generate(StallTracker::new).limit(groupCount).toList();
   }
 
+  /**
+   * Starts a phase that is measured but not reported, so that the first reported requests do not
+   * wait for the JVM to load and recompile the measuring code.
+   */
+  public synchronized void startWarmUp(long nowNanos) {
+    currentPhase = new Phase("warm-up", nowNanos, nowNanos);
+  }
+
   /** Ends the current phase, if any, and starts another. */
   public synchronized void startPhase(String name, long nowNanos) {
     endPhase(nowNanos);

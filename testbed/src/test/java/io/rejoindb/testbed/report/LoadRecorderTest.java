@@ -33,6 +33,22 @@ class LoadRecorderTest {
   }
 
   @Test
+  void reportsNoRequestOfTheWarmUp() {
+    var warmedUp = new LoadRecorder(1, Duration.ofSeconds(1));
+    warmedUp.startWarmUp(0);
+    warmedUp.recordSend(0, true, 0, 0).recordAnswer(Outcome.OK, 500 * MILLIS);
+    warmedUp.startPhase("first", 1_000 * MILLIS);
+    warmedUp
+        .recordSend(0, true, 1_000 * MILLIS, 1_000 * MILLIS)
+        .recordAnswer(Outcome.OK, 1_002 * MILLIS);
+    warmedUp.endPhase(2_000 * MILLIS);
+
+    PhaseSummary total = warmedUp.computeStatistics(2_000 * MILLIS).total();
+
+    assertThat(total.writes().maxMillis()).isCloseTo(2, withinPercentage(1));
+  }
+
+  @Test
   void countsFailuresAsInfinitelySlowInTheirOwnGroup() {
     for (int index = 0; index < 990; index++) {
       recordWrite(0, index, index + 1);
