@@ -7,6 +7,7 @@ import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
@@ -14,6 +15,7 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.status.RequestResult;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient {
   public static final Duration DEFAULT_STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Only a whole group's status finds a member that has rejoined at another address. */
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
 
   private final ClusterConfig config;
   private final ProcessGateway gateway;
@@ -84,17 +89,50 @@ public final class AdminClient {
    */
   public ClusterStatus waitUntil(
       Collection<GroupId> groups, Predicate<GroupStatus> condition, Poller poller) {
+    return waitUntilRejoined(groups, _ -> false, condition, poller);
+  }
+
+  /**
+   * As {@link #waitUntil}, for a {@code condition} that cannot hold until the members that {@code
+   * isAwaited} accepts are proven voters. While one is not, most polls ask only that member, and
+   * spare the voters, on each of which a degraded group's latency depends.
+   */
+  public ClusterStatus waitUntilRejoined(
+      Collection<GroupId> groups,
+      Predicate<MemberName> isAwaited,
+      Predicate<GroupStatus> condition,
+      Poller poller) {
     while (true) {
       ClusterStatus status = getStatus(groups);
       List<GroupStatus> pending = status.groups().stream().filter(condition.negate()).toList();
       if (pending.isEmpty()) {
         return status;
       }
-      poller.waitFor(
+      GroupStatus group = pending.getFirst();
+      String problem =
           "%d of %d groups. %s"
-              .formatted(
-                  pending.size(), groups.size(), StatusText.formatProblem(pending.getFirst())));
+              .formatted(pending.size(), groups.size(), StatusText.formatProblem(group));
+      long statusNanos = System.nanoTime();
+      do {
+        poller.waitFor(problem);
+      } while (System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()
+          && isStillRejoining(group, isAwaited));
     }
+  }
+
+  private boolean isStillRejoining(GroupStatus group, Predicate<MemberName> isAwaited) {
+    return group.members().stream()
+        .filter(member -> isAwaited.test(member.name()) && !member.state().isProvenVoter())
+        .anyMatch(member -> !reportsProof(member, group.id()));
+  }
+
+  private boolean reportsProof(MemberStatus member, GroupId group) {
+    return member.address() != null
+        && gateway
+            .observe(member.name(), member.address())
+            .findCore(group)
+            .filter(core -> core.report().has(Report.Flag.PROVEN))
+            .isPresent();
   }
 
   /** Waits until every group serves and all its members, witnesses included, are voters. */

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -51,6 +52,7 @@ public final class FakeCluster implements ProcessGateway {
   public final AdminClient client;
   public final List<SentAction> sentActions = new CopyOnWriteArrayList<>();
   public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
+  public Consumer<MemberName> onObserve = _ -> {};
   public Predicate<SentAction> acceptsAction = _ -> true;
 
   private final ClusterLayout layout;
@@ -144,6 +146,7 @@ public final class FakeCluster implements ProcessGateway {
 
   @Override
   public synchronized Observation observe(MemberName name, Address address) {
+    onObserve.accept(name);
     List<GroupId> groups = layout.getGroupsOf(name);
     FakeProcess process = processesByGroup.get(groups.getFirst()).get(name);
     if (!process.running || !process.address.equals(address)) {

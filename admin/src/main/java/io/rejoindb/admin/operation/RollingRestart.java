@@ -112,8 +112,9 @@ public final class RollingRestart {
                 Collectors.toMap(
                     GroupView::group, view -> getGeneration(GroupAnalysis.analyze(view), name)));
     hook.restart(member);
-    client.waitUntil(
+    client.waitUntilRejoined(
         groups,
+        name::equals,
         group ->
             group.available()
                 && group.isProvenVoter(name)

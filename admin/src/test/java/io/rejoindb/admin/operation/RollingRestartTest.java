@@ -6,10 +6,12 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,33 @@ class RollingRestartTest {
 
     assertThat(hookCalls).containsExactly("orders-0-1");
     assertThat(result.failures()).singleElement().asString().contains("last spare voter");
+  }
+
+  @Test
+  void pollsARestartingMemberMoreOftenThanTheVoters() {
+    FakeProcess restarting = cluster.getProcess("orders-0-1");
+    List<MemberName> observedNames = new CopyOnWriteArrayList<>();
+    int pollCount = 10;
+    RollingRestart.Hook hook =
+        member -> {
+          restarting.running = false;
+          cluster.onObserve =
+              name -> {
+                observedNames.add(name);
+                if (name.equals(restarting.name)
+                    && Collections.frequency(observedNames, name) == pollCount) {
+                  restartAndAdmit(member);
+                }
+              };
+        };
+
+    RollingRestart.Result result =
+        new RollingRestart(cluster.client, hook, Duration.ofMinutes(1), _ -> {})
+            .run(List.of(GROUP), member -> member.name().equals(restarting.name), 1);
+
+    assertThat(result.restarted()).containsExactly(restarting.name);
+    assertThat(Collections.frequency(observedNames, new MemberName("orders-0-0")))
+        .isLessThan(pollCount);
   }
 
   private void restartAndAdmit(MemberStatus member) {

@@ -80,8 +80,9 @@ public final class LocalBenchCluster implements BenchCluster {
   public void waitUntilHealthy(GroupId group) {
     cluster
         .getAdmin()
-        .waitUntil(
+        .waitUntilRejoined(
             List.of(group),
+            _ -> true,
             status -> {
               checkNoProcessCrashed();
               return status.healthy();

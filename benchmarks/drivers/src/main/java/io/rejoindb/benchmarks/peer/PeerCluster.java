@@ -128,19 +128,29 @@ public abstract class PeerCluster implements BenchCluster, AutoCloseable {
     }
   }
 
-  /** Waits until every member has applied what the leader had applied one poll earlier. */
+  /** Waits until every member has applied what the leader had applied at most one poll earlier. */
   @Override
   public final void waitUntilHealthy(GroupId group) {
     var poller = new Poller(TIMEOUT, _ -> {});
-    long targetIndex;
-    do {
-      targetIndex = queryAppliedIndex(waitForLeader(group).name());
-      poller.waitFor("every member to catch up");
-      if (getProcesses().size() < MEMBERS.size()) {
-        throw new BenchException("a member has exited; the logs are in " + directory);
+    // As for RejoinDB, only a member that is starting is polled.
+    for (MemberName member : MEMBERS) {
+      while (queryStatus(member).isEmpty()) {
+        waitForNextPoll(poller, member + " to answer");
       }
-    } while (targetIndex < 0
-        || MEMBERS.stream().mapToLong(this::queryAppliedIndex).min().orElseThrow() < targetIndex);
+    }
+    long targetIndex = queryAppliedIndex(waitForLeader(group).name());
+    while (targetIndex < 0
+        || MEMBERS.stream().mapToLong(this::queryAppliedIndex).min().orElseThrow() < targetIndex) {
+      targetIndex = queryAppliedIndex(waitForLeader(group).name());
+      waitForNextPoll(poller, "every member to catch up");
+    }
+  }
+
+  private void waitForNextPoll(Poller poller, String awaited) {
+    poller.waitFor(awaited);
+    if (getProcesses().size() < MEMBERS.size()) {
+      throw new BenchException("a member has exited; the logs are in " + directory);
+    }
   }
 
   @Override
