@@ -119,6 +119,7 @@ final class DataMember implements Member {
             StorageOptions.DEFAULT,
             node.getRandom(),
             node.getBlockingExecutor());
+    ThreadPriorities.lowerPrioritiesSoon();
     if (volume.getCorruptionFoundAtOpen() != null) {
       node.logEvent(LifecycleEvent.VOLUME_CORRUPT, volume.getCorruptionFoundAtOpen());
     }
