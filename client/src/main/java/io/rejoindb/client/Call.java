@@ -129,7 +129,12 @@ final class Call<T> implements Request {
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
         ErrorReplyException cause = new ErrorReplyException(error);
-        if (error.message().contains("overload") && !getRouter().canRetryOverload()) {
+        boolean isOverload = error.message().contains("overload");
+        if (isOverload && !hasAmbiguousAttempt) {
+          // The server must look up a token that later ones have overtaken, but not a new one.
+          token = command.token;
+        }
+        if (isOverload && !getRouter().canRetryOverload()) {
           fail(cause);
         } else if (prepareRetry(cause)) {
           getRouter().retryAfterBackoff(this);

@@ -127,7 +127,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   /** A brief overload is retried. In a lasting one, retries would multiply the load. */
   boolean canRetryOverload() {
-    return inBackoff.getSize() < MAX_OVERLOAD_RETRIES;
+    return !shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES;
   }
 
   void onCallSucceeded(ServerAddress source) {

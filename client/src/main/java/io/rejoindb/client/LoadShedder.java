@@ -19,7 +19,7 @@ final class LoadShedder {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int MIN_PENDING_LIMIT = 16;
-  private static final double MIN_THROUGHPUT_RATIO = 0.7;
+  private static final double MIN_THROUGHPUT_RATIO = 0.5;
 
   private final int capacity;
   private final ClassState reads;
@@ -108,6 +108,7 @@ final class LoadShedder {
    */
   private void continueShedding(ClassState state, LoadWindow window) {
     state.answersPerNano = window.computeAnswersPerNano();
+    state.detector.recordOverload(window.endNanos());
     pendingLimit = Math.max(pendingLimit, computeLimit());
     if (window.refusedCount() > 0
         && sumAnswersPerNano() >= MIN_THROUGHPUT_RATIO * initialAnswersPerNano) {
@@ -134,7 +135,7 @@ final class LoadShedder {
         capacity, pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
   }
 
-  private boolean isShedding() {
+  boolean isShedding() {
     return reads.isOverloaded || writes.isOverloaded;
   }
 

@@ -17,9 +17,11 @@ final class OverloadDetector {
   /** A bounded batch of large values can take seconds to submit, and longer to answer. */
   private static final int MIN_LARGE_CALL_COUNT = 4_096;
 
+  // The short delay suffices if the excess is high, or if an overload recurs.
   private static final int HIGH_EXCESS_COUNT = 4_096;
-  private static final long HIGH_EXCESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long LOW_EXCESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long RECURRENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SHORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** A new leader is slow until the JIT has compiled its request path. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -28,6 +30,12 @@ final class OverloadDetector {
   private final LongSupplier clientUnansweredCount;
 
   private long leaderChangeNanos;
+  private long lastOverloadNanos;
+
+  /**
+   * Growing windows minus others. Answers come in batches, so not every window of an overload
+   * grows.
+   */
   private int growingWindowCount;
 
   // These start at the end of the first growing window, which may include idle time.
@@ -37,37 +45,51 @@ final class OverloadDetector {
   OverloadDetector(boolean hasLargeCalls, LongSupplier clientUnansweredCount, long nowNanos) {
     this.minPendingCount = hasLargeCalls ? MIN_LARGE_CALL_COUNT : MIN_SMALL_CALL_COUNT;
     this.clientUnansweredCount = clientUnansweredCount;
-    this.leaderChangeNanos = nowNanos;
+    onLeaderChanged(nowNanos);
+  }
+
+  void recordOverload(long nowNanos) {
+    lastOverloadNanos = nowNanos;
   }
 
   void onLeaderChanged(long nowNanos) {
     leaderChangeNanos = nowNanos;
+    lastOverloadNanos = nowNanos - RECURRENCE_NANOS;
     growingWindowCount = 0;
   }
 
   /** Returns the interval of an overload if {@code window} completes one, and then starts again. */
   @Nullable LoadWindow detectOverload(LoadWindow window) {
-    if (window.computeExcessCount() <= MIN_EXCESS_PER_ANSWER * window.answeredCount()) {
-      growingWindowCount = 0;
+    boolean isFirstWindow = growingWindowCount == 0;
+    growingWindowCount =
+        isGrowing(window)
+            ? Math.min(growingWindowCount + 1, MIN_GROWING_WINDOW_COUNT)
+            : Math.max(growingWindowCount - 1, 0);
+    if (growingWindowCount == 0) {
       return null;
     }
-    if (growingWindowCount++ == 0) {
+    if (isFirstWindow) {
       growth = null;
       initialClientUnansweredCount = clientUnansweredCount.getAsLong();
       return null;
     }
     growth = growth == null ? window : growth.appendWindow(window);
-    if (!isOverloaded(window, growth.computeExcessCount())) {
+    if (!isGrowing(growth) || !isOverloaded(window, growth.computeExcessCount())) {
       return null;
     }
     growingWindowCount = 0;
     return growth;
   }
 
+  private static boolean isGrowing(LoadWindow window) {
+    return window.computeExcessCount() > MIN_EXCESS_PER_ANSWER * window.answeredCount();
+  }
+
   private boolean isOverloaded(LoadWindow window, long excessCount) {
     long clientExcessCount = clientUnansweredCount.getAsLong() - initialClientUnansweredCount;
+    boolean isRecurring = window.endNanos() - lastOverloadNanos < RECURRENCE_NANOS;
     long maxDelayNanos =
-        clientExcessCount > HIGH_EXCESS_COUNT ? HIGH_EXCESS_DELAY_NANOS : LOW_EXCESS_DELAY_NANOS;
+        isRecurring || clientExcessCount > HIGH_EXCESS_COUNT ? SHORT_DELAY_NANOS : LONG_DELAY_NANOS;
     return growingWindowCount >= MIN_GROWING_WINDOW_COUNT
         && window.pendingCount() > minPendingCount
         && window.minLatencyNanos() > maxDelayNanos

@@ -35,6 +35,30 @@ class LoadShedderTest {
   }
 
   @Test
+  void detectsAnOverloadWhoseAnswersComeInBatches() {
+    runLoad(
+        2_000,
+        () -> {
+          reads.answerRate = nowMillis / 125 % 3 == 0 ? 2 * TOP_RATE : TOP_RATE / 2;
+          reads.submitCalls(2 * TOP_RATE);
+        });
+
+    assertThat(reads.refusedCount).isPositive();
+  }
+
+  @Test
+  void detectsARecurringOverloadSooner() {
+    reads.answerRate = 1;
+    runLoad(5_000, () -> reads.submitCalls(2));
+    runLoad(1_500, () -> {});
+    assertThat(shedder.isShedding()).isFalse();
+
+    runLoad(500, () -> reads.submitCalls(2));
+
+    assertThat(shedder.isShedding()).isTrue();
+  }
+
+  @Test
   void keepsTheThroughputOverASlowNetwork() {
     reads.roundTripMillis = 150;
     runLoad(1_000, () -> reads.submitCalls(1));

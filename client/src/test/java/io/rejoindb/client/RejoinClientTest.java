@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RejoinClientTest {
   private static final Command<Long> WRITE = Commands.increment("key", 1);
   private static final Command<Long> READ = Commands.getVersion("key");
+  private static final Reply OVERLOAD_ERROR = Reply.error("NOTAPPLIED overloaded");
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
   private FakeServer first;
@@ -151,14 +152,40 @@ class RejoinClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"DISCONNECT", "UNKNOWNOUTCOME lost", "NOTAPPLIED full", "NOTAPPLIED overloaded"})
+  @ValueSource(strings = {"DISCONNECT", "UNKNOWNOUTCOME lost", "NOTAPPLIED full"})
   void retriesWithTheSameToken(String error) {
     first.script.add(Reply.error(error));
 
     assertThat(client.execute(WRITE)).isOne();
 
     assertThat(first.dataRequests).hasSize(2).containsOnly(first.dataRequests.get(0));
+  }
+
+  @Test
+  void retriesAnOverloadErrorWithANewToken() {
+    first.script.add(OVERLOAD_ERROR);
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.dataRequests).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void overloadErrorKeepsTheTokenOfAnAmbiguousAttempt() {
+    first.script.addAll(List.of(FakeServer.DISCONNECT, OVERLOAD_ERROR));
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.dataRequests).hasSize(3).containsOnly(first.dataRequests.get(0));
+  }
+
+  @Test
+  void overloadErrorKeepsTheCallersToken() {
+    first.script.add(OVERLOAD_ERROR);
+
+    assertThat(client.execute(WRITE.withToken("token"))).isOne();
+
+    assertThat(first.dataRequests).map(request -> request.get(2)).containsExactly("token", "token");
   }
 
   @ParameterizedTest
