@@ -49,7 +49,7 @@ a rerun of the first case and from a second model:
 - **A leader that was short of CPU never moved.** That state lasts for 30 s after a recovery, and four times as long
   while the core's clock is slowed. The machines with the most leaders are the likeliest to stay in it.
 
-The 17 moves did not recur. That run was older than the rule about CPU.
+The rerun made 6 moves, the minimum from its start. What caused the other 11 remains unproven.
 
 ## The second design
 
