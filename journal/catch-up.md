@@ -66,7 +66,17 @@ source still verifies first; the new order is covered by `ThreadedReplicaStorage
 8.1 s, on the disk that also held the three voters' logs. The write p99 during the copy was 12.7 ms, against 9.2 ms
 with the same three voters before it. So the copy's disk and CPU load does not explain the 34 to 48 ms on separate
 machines. The suspects there are the tunneled network, which the copy saturates, and the witness, whose round trip and
-sync follow the data voters' in every commit. Neither was tested, and nothing was changed.
+sync follow the data voters' in every commit. It was mostly the network: eight chunks in flight are a queue of 38 ms at
+55 MB/s, and the source's acknowledgements share it. The adaptive window had been dropped because of a median, which hid that.
+
+The receiver now shrinks the window, down to two chunks, while they take over 10 ms. Two members each copied 1.5 GB on 4-vCPU VMs,
+alternately with the old and the new build. The generators alternated [their probes](site-handovers.md) in the same runs.
+
+| | Eight chunks | Adaptive |
+| --- | --- | --- |
+| Write p99 over 20 s, ms | 57, 47, 50 | 19, 26, 32 |
+| Exec to voter on the faster path, s | 11.7, 10.1, 10.4 | 10.3, 10.8, 21.1 |
+| On the slower path, s | 28, 28, 52 | 30, 31, 43 |
 
 ## Restart with 7.5 GB
 
