@@ -74,11 +74,13 @@ public final class CommitThrottle {
         && exceedsMaxLag(progress)
         && progress.isResponsive()
         && !progress.isProbing()
-        && followers.getRole(progress) != Role.ABSENT;
+        && !progress.isWitness();
   }
 
+  /** A process that does not vote yet must come close enough to be admitted and promoted. */
   private boolean exceedsMaxLag(Progress progress) {
-    return minMatchIndex.isAfter(progress.getMatchIndex());
+    return minMatchIndex.isAfter(progress.getMatchIndex())
+        || (followers.getRole(progress) != Role.VOTER && !progress.isCaughtUp());
   }
 
   private void recordCommit(EntryRange range) {

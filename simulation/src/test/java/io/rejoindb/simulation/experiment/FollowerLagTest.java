@@ -5,7 +5,9 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;
@@ -57,6 +59,29 @@ class FollowerLagTest {
 
     assertThat(runSaturatingLoad(15 * SECOND)).isGreaterThan(15 * 120);
     assertThat(getMaxLagEntryCount()).isLessThan(MAX_LAG_ENTRY_COUNT + 4);
+  }
+
+  @Test
+  void promotesLearnerThatIsSlowerThanQuorum() {
+    healthy.script().cutPower("E");
+    runSaturatingLoad(SECOND / 8);
+    healthy.script().restart("E");
+    limitBandwidth("E", 100 << 10);
+
+    runSaturatingLoad(30 * SECOND);
+
+    assertThat(leader.getStatus().followers())
+        .hasSize(5)
+        .extracting(FollowerStatus::role)
+        .containsOnly(Role.VOTER);
+  }
+
+  @Test
+  void ignoresWitnessWithSlowDisk() {
+    int healthyWriteCount = runSaturatingLoad(SECOND);
+    healthy.script().listProcesses("W").getFirst().setDiskHung(true);
+
+    assertThat(runSaturatingLoad(SECOND)).isGreaterThan(healthyWriteCount * 9 / 10);
   }
 
   @Test
