@@ -57,9 +57,7 @@ final class QuorumMonitor {
    * It waits for one more heartbeat only, in case it has itself stalled.
    */
   private long getGracePeriod() {
-    if (!Quorum.isReached(
-        followers.getMembership(),
-        seat -> followers.isSelf(seat) || followers.findHolder(seat) != null)) {
+    if (!Quorum.isReached(followers.getMembership(), followers::isConnected)) {
       return 0;
     }
     return followers.getAll().stream().anyMatch(Progress::isAlive)

@@ -92,6 +92,11 @@ public final class Progress {
     return generation != null && peer.name().equals(seat.name()) && seat.isHeldBy(generation);
   }
 
+  /** Like {@link #holds}, but relies on the report until the process has answered. */
+  boolean mayHold(Seat seat) {
+    return generation == null ? seat.isHeldBy(report.generation()) : holds(seat);
+  }
+
   /** Returns whether the process has answered, or was first asked, within the election timeout. */
   public boolean isAlive() {
     return context.timers.now() - lastResponseTime < context.timing.electionTimeout();

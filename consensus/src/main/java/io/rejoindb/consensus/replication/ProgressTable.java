@@ -115,12 +115,11 @@ public final class ProgressTable {
   /** Returns whether the holder of {@code seat} answers, or has not had the time to answer yet. */
   public boolean isAlive(Seat seat) {
     return isSelf(seat)
-        || progresses.stream()
-            .anyMatch(progress ->
-                progress.isAlive()
-                    && (progress.holds(seat)
-                        || (progress.getGeneration() == null
-                            && seat.isHeldBy(progress.getReport().generation()))));
+        || progresses.stream().anyMatch(progress -> progress.isAlive() && progress.mayHold(seat));
+  }
+
+  public boolean isConnected(Seat seat) {
+    return isSelf(seat) || progresses.stream().anyMatch(progress -> progress.mayHold(seat));
   }
 
   /** Returns the other voters that are responsive, in the order of their seats. */

@@ -5,6 +5,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ServingSession;
@@ -38,6 +39,22 @@ class SlowQuorumTest {
     loop.runFor(SECOND);
 
     assertLeaderServesInSameTerm();
+  }
+
+  @Test
+  void keepsNewLeaderWhoseFirstAnswersAreLate() {
+    cluster
+        .getNetwork()
+        .addDropFilter((sender, receiver, message) ->
+            message instanceof Message.AppendResponse
+                && receiver.name().value().equals("B")
+                && "CDE".contains(sender.name().value()));
+    loop.schedule(700 * MILLISECOND, cluster.getNetwork()::clearDropFilters);
+
+    script.transferLeadership("B");
+
+    assertThat(cluster.listServingCores().getFirst().getStatus().report().term())
+        .isEqualTo(session.term().next());
   }
 
   @Test
