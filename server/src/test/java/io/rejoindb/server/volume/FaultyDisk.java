@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** A local disk whose files can refuse to grow, fail a sync, or hold a sync back. */
 final class FaultyDisk implements Disk {
   volatile boolean full;
   volatile boolean failingSyncs;
+  volatile LongSupplier availableBytes = () -> Long.MAX_VALUE;
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
   private final LocalDisk disk;
 
@@ -91,6 +93,11 @@ final class FaultyDisk implements Disk {
   @Override
   public List<String> list(String directory) throws IOException {
     return disk.list(directory);
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return availableBytes.getAsLong();
   }
 
   @Override

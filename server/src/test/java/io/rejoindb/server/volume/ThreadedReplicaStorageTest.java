@@ -15,6 +15,7 @@ import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import io.rejoindb.storage.disk.DiskFile;
 import io.rejoindb.storage.disk.LocalDisk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreadedReplicaStorageTest {
   private final List<Integer> completed = new ArrayList<>();
@@ -188,6 +191,55 @@ class ThreadedReplicaStorageTest {
       source.runUntil(
           () -> source.notifications.stream().anyMatch(CorruptDataException.class::isInstance));
       assertThat(replica.notifications).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aFetchEndsBeforeAFileIfTheRestDoesNotFit(int fittingFileCount) throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      commit(source, createEntries(1, 1, 20));
+      File stagedStore = directory.resolve("replica/data-2/store").toFile();
+      replica.disk.availableBytes =
+          () -> {
+            String[] names = stagedStore.list();
+            return names != null && names.length < fittingFileCount ? Long.MAX_VALUE : 100;
+          };
+
+      assertThat(fetchImage(source.peer))
+          .isInstanceOfSatisfying(
+              FetchResult.NoSpace.class,
+              shortage -> {
+                assertThat(shortage.availableBytes()).isEqualTo(100);
+                assertThat(shortage.requiredBytes()).isGreaterThan(100);
+              });
+      assertThat(replica.notifications).containsExactly(true);
+      assertThat(stagedStore).doesNotExist();
+
+      replica.disk.availableBytes = () -> Long.MAX_VALUE;
+      assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
+      assertThat(replica.notifications).containsExactly(true, false);
+    }
+  }
+
+  @Test
+  void aVolumeWithoutAStoreReopensWithItsLogAndServesNoImage() throws Exception {
+    commit(replica, createEntries(1, 1, 20));
+    try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
+      commit(receiver, createEntries(1, 1, 2));
+      receiver.awaitDone(receiver.storage::discardStore);
+    }
+    try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
+      assertThat(directory.resolve("receiver/data-1/store")).doesNotExist();
+      assertThat(receiver.volume.getLogSummary().hasStore()).isFalse();
+      assertThat(receiver.readFrom(1)).isEqualTo(createEntries(1, 1, 2));
+      assertThat(fetchImage(receiver.peer)).isInstanceOf(FetchResult.Failed.class);
+
+      receiver.<FetchResult>await(
+          result -> receiver.storage.fetchImage(replica.peer, false, result));
+      receiver.awaitDone(receiver.storage::installImage);
+      commit(receiver, createEntries(1, 21, 21));
+      assertThat(fetchImage(receiver.peer)).isInstanceOf(StagedImage.class);
     }
   }
 
