@@ -93,7 +93,7 @@ and 20 µs of CPU a message, probably because both ends stayed on one vCPU. The 
 
 ## Still open
 
-- A warm group's p99 is about 3 to 5 ms for writes where the floor is under 1 ms. Compilation and G1 explain a part of it.
-  The rest was not traced request by request.
+- A warm group's p99 is about 3 to 5 ms for writes where the floor is under 1 ms.
+  [tail-latency.md](tail-latency.md) has the causes.
 - Five processes that preallocate 32 MiB each raise a concurrent sync from 0.5 to 2.3 ms, for 0.15 s. Syncing every
   256 KiB halves that. Nothing was changed.

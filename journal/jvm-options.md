@@ -148,6 +148,37 @@ compiler thread can hold up a safepoint or the one malloc arena. Nice 10 did not
 A young collection of the `orders` leader comes every 1.8 s and takes 2 to 4.6 ms. No allocation site has over 6% of
 its 9 MB/s. One GC thread shortened the pause by about 0.6 ms, but a hot group needs two.
 
+## Fourth round: C2 later
+
+A method that C2 compiled in the AOT training starts in C1 code without profiling, and goes to C2 when that code first notifies
+the JVM: after 2,048 calls. The start and the leader warm-up reach that in many methods that are never hot afterwards.
+
+CPU seconds of the eleven JVMs that a `rolling-restart` run starts after its first six, from `perf`. One run each, in this
+order, on tmpfs and 8 vCPUs of a VM that became busier; the last row shows by how much.
+
+| Option | All threads | C2 | C1 | Core, user mode |
+| --- | --- | --- | --- | --- |
+| None | 47.9 | 16.4 | 8.2 | 6.6 |
+| **`Tier2InvokeNotifyFreqLog=14`, `Tier2BackedgeNotifyFreqLog=17`** (chosen) | 37.5 | 5.2 | 7.9 | 7.4 |
+| `Tier0InvokeNotifyFreqLog=5`, `Tier0ProfileDelayFactor=1` | 52.5 | 16.0 | 10.7 | 7.4 |
+| Netty's pooled allocator | 51.6 | 15.4 | 8.8 | 8.2 |
+| C1's default inlining | 51.3 | 14.4 | 10.7 | 7.2 |
+| Transparent huge pages | 55.4 | 17.6 | 9.2 | 7.5 |
+| C1 only | 42.9 | 0 | 10.7 | 9.3 |
+| None | 58.6 | 18.4 | 9.5 | 8.3 |
+
+The second round's mistake was to look only at the start. So three average groups then ran side by side, once, with the `orders`
+workload. Cumulative CPU seconds of each:
+
+| `Tier2InvokeNotifyFreqLog` | After 10 s | 20 s | 40 s | 80 s | 170 s | Of that, C2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11, the default | 21.4 | 40.1 | 64.6 | 111 | 208 | 23.3 |
+| 14 | 16.8 | 33.7 | 64.3 | 111 | 209 | 14.7 |
+| 16 | 16.2 | 32.6 | 61.9 | 117 | 230 | 12.4 |
+
+14 saves nothing in total. It moves work out of the seconds in which a restart competes with requests, and
+[lowers that p99](tail-latency.md).
+
 ## AOT cache
 
 The training run is a group of three and a witness in one JVM, through `init`, load, a leader's restart and
