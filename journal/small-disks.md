@@ -40,3 +40,7 @@ start from, and the group needs a backup. The store is therefore deleted only wh
 - The first random fault isolated the member too briefly: 63 of 20,000 seeds deleted a store. Now 179 do. No seed failed in either run.
 - Waiting for a snapshot offer is not enough. A new leader that still has its whole log never sends one, so a member without a
   store asks that leader after an election timeout. This was found by reading.
+- A member without a store accepted only a snapshot beyond its log. A power cut takes the other stores back to their last flush,
+  and they apply nothing until the recovery commits. If that needed the member as a voter, the group waited forever with three
+  intact disks. The member now copies the source's log with such a snapshot. A review found this, and no random seed had;
+  the first scenarios missed it because their members were learners. `RECOVER_WITH_OLDER_STORES` is the trace.

@@ -30,6 +30,12 @@ public final class ImageFetcher {
   private int shortageCount;
   private boolean discardingStore;
 
+  /**
+   * Set when a member without a store has received a snapshot that is older than its log. A restart
+   * takes a source back to its last flush, and it applies no more while commits need this member.
+   */
+  private boolean snapshotNeedsLog;
+
   public ImageFetcher(ReplicaContext context, ReplicatedLog log, LogApplier applier) {
     this.context = context;
     this.log = log;
@@ -45,7 +51,8 @@ public final class ImageFetcher {
     if (needed && sender.equals(context.leaderContact.findLeader())) {
       // The leader is known to be reachable; the follower that it names is not.
       fetchImage(
-          failedSource == null || failedSource.equals(sender) ? offer.source() : sender, false);
+          failedSource == null || failedSource.equals(sender) ? offer.source() : sender,
+          snapshotNeedsLog);
     }
   }
 
@@ -57,7 +64,7 @@ public final class ImageFetcher {
     } else if (offerDeadline == Timers.NEVER) {
       offerDeadline = Math.max(context.timers.now(), retryTime) + context.timing.electionTimeout();
     } else if (context.timers.isDue(offerDeadline)) {
-      fetchImage(leader, false);
+      fetchImage(leader, snapshotNeedsLog);
     }
   }
 
@@ -96,6 +103,7 @@ public final class ImageFetcher {
           installImage(peer, image.log(), includeLog);
       case FetchResult.NoSpace shortage -> onNoSpace(shortage);
       default -> {
+        snapshotNeedsLog |= result instanceof StagedImage && !log.hasStore();
         failedSource = peer;
         retryTime = context.timers.now() + context.drawBackoff(context.timing.heartbeatInterval());
         context.ports.storage().discardImage();
@@ -126,6 +134,7 @@ public final class ImageFetcher {
   private void installImage(Peer peer, LogSummary summary, boolean includeLog) {
     failedSource = null;
     shortageCount = 0;
+    snapshotNeedsLog = false;
     context.observeTerm(summary.lastPosition().term());
     context.resetRoles();
     applier.restartAfter(summary.appliedIndex());
@@ -156,7 +165,7 @@ public final class ImageFetcher {
     }
     LogPosition last = image.log().lastPosition();
     if (includeLog) {
-      return !context.leaderContact.hasLeader()
+      return (!context.leaderContact.hasLeader() || !log.hasStore())
           && last.isAfter(log.getLastPosition())
           && containsCommittedPrefix(image.log());
     }

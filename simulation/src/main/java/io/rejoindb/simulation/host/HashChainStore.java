@@ -62,6 +62,7 @@ final class HashChainStore implements StateStore {
   private final String directory;
   private Contents contents;
   private LogIndex flushedIndex;
+  private boolean flushesSuspended;
 
   private HashChainStore(Disk disk, String directory, Contents contents) throws IOException {
     this.disk = disk;
@@ -69,6 +70,11 @@ final class HashChainStore implements StateStore {
     this.contents = contents;
     this.flushedIndex = contents.applied.position().index();
     disk.syncDirectory(directory);
+  }
+
+  /** Ignores every later flush request, as a busy store may. */
+  void suspendFlushes() {
+    flushesSuspended = true;
   }
 
   long getDigest() {
@@ -103,7 +109,7 @@ final class HashChainStore implements StateStore {
   @Override
   public void requestFlush() throws IOException {
     LogIndex appliedIndex = contents.applied.position().index();
-    if (appliedIndex.isAfter(flushedIndex)) {
+    if (!flushesSuspended && appliedIndex.isAfter(flushedIndex)) {
       writeContents(directory);
       flushedIndex = appliedIndex;
     }

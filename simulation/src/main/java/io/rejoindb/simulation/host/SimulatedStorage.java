@@ -68,6 +68,13 @@ public final class SimulatedStorage implements ReplicaStorage {
     return access.getLogSummary().hasStore();
   }
 
+  /** Keeps the store from flushing, so that a restart takes it back to its last flush. */
+  public void suspendFlushes() {
+    if (access instanceof VolumeAccess.Data data) {
+      data.stores().getCurrent().suspendFlushes();
+    }
+  }
+
   VolumeAccess getAccess() {
     return access;
   }

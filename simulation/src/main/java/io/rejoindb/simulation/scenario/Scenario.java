@@ -28,6 +28,7 @@ public enum Scenario {
   ANSWER_WITH_SUPERSEDED_PROCESS(5, 0, RecoveryScenarios::answerWithSupersededProcess),
   CRASH_DURING_SNAPSHOT_FETCH(5, 0, RecoveryScenarios::crashDuringSnapshotFetch),
   WIPE_TWO_BESIDE_DISCARDED_STORES(5, 0, SmallDiskScenarios::wipeTwoBesideDiscardedStores),
+  RECOVER_WITH_OLDER_STORES(5, 0, SmallDiskScenarios::recoverWithOlderStores),
   ROLL_BACK_TWO_BESIDE_DISCARDED_STORE(5, 0, SmallDiskScenarios::rollBackTwoBesideDiscardedStore),
   ROLL_BACK_THREE_BESIDE_DISCARDED_STORES(
       5, 0, SmallDiskScenarios::rollBackThreeBesideDiscardedStores),

@@ -104,6 +104,12 @@ public final class Script {
     listProcesses(names).forEach(process -> process.setDiskHung(hung));
   }
 
+  void suspendFlushes(String names) {
+    listProcesses(names)
+        .forEach(
+            process -> Objects.requireNonNull(process.getCore()).getStorage().suspendFlushes());
+  }
+
   /** Pauses processes, and returns the action that resumes them with their clocks unaware. */
   Runnable suspend(List<ReplicaProcess> processes) {
     long startTime = loop.getTime();

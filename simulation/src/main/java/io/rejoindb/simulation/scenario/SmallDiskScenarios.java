@@ -21,6 +21,22 @@ final class SmallDiskScenarios {
   }
 
   /**
+   * The power cut takes the stores of C and D back to before the end of E's log. They apply nothing
+   * until the recovery commits, which needs the voter E, so E must accept a store older than its
+   * log.
+   */
+  static void recoverWithOlderStores(Script script) {
+    script.suspendFlushes("CD");
+    isolateUntilCompaction(script, "E");
+    script.heal();
+    requireDiscardedStore(script, "E");
+    script.cutPower("ABCDE");
+    script.startEmpty("AB");
+    script.restart("CDE");
+    script.requireWrite();
+  }
+
+  /**
    * A and B roll back to a membership in which D and E are absent, and E's old volume matches it.
    * Only the log of C, which has discarded its store, shows that D must be heard.
    */
@@ -53,23 +69,31 @@ final class SmallDiskScenarios {
 
   /** Cuts the power of each of {@code names} once it has no store, and then that of the others. */
   private static void cutPowerAfterDiscarding(Script script, String names) {
-    script.partition(names);
-    script.requireCompaction();
-    script.requireCompaction();
+    isolateUntilCompaction(script, names);
     script.cutPower(names);
     script.heal();
     for (String name : names.split("", names.length())) {
       script.restart(name);
-      ReplicaProcess process = script.listProcesses(name).getFirst();
-      process.getVolume().limitCapacity(1.5, Scenario.SETTINGS.storage());
-      script.require(
-          name + " discards its store",
-          () -> {
-            CoreHost core = process.getCore();
-            return core != null && !core.getStorage().hasStore();
-          });
+      requireDiscardedStore(script, name);
       script.cutPower(name);
     }
     script.cutPower("ABCDE");
+  }
+
+  private static void isolateUntilCompaction(Script script, String names) {
+    script.partition(names);
+    script.requireCompaction();
+    script.requireCompaction();
+  }
+
+  private static void requireDiscardedStore(Script script, String name) {
+    ReplicaProcess process = script.listProcesses(name).getFirst();
+    process.getVolume().limitCapacity(1.5, Scenario.SETTINGS.storage());
+    script.require(
+        name + " discards its store",
+        () -> {
+          CoreHost core = process.getCore();
+          return core != null && !core.getStorage().hasStore();
+        });
   }
 }
