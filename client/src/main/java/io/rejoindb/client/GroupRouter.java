@@ -242,7 +242,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       topologyLoader.requestLoad();
     }
-    return hasCalls || isWatermarkStale;
+    return hasCalls || isWatermarkStale || shedder.isShedding();
   }
 
   private void refreshWatermarkIfDue(long nowNanos) {
