@@ -50,6 +50,11 @@ final class Call<T> implements Request {
     return shedder != null;
   }
 
+  /** Returns the number of calls in this call's backlog, or 0 if it is not admitted. */
+  int getBacklogCount() {
+    return shedder == null ? 0 : shedder.getBacklog(getTrafficClass()).getPendingCount();
+  }
+
   boolean tryAdmit(LoadShedder groupShedder) {
     if (groupShedder.tryAdmit(getTrafficClass())) {
       shedder = groupShedder;
@@ -60,13 +65,6 @@ final class Call<T> implements Request {
   /** Fails a call that {@code groupShedder} did not admit. */
   void refuse(LoadShedder groupShedder) {
     fail(groupShedder.recordRefusal(getTrafficClass()), null);
-  }
-
-  /** Fails the call if it has never been sent and its shedder is above its limit. */
-  void shedIfUnsent() {
-    if (!isInFlight && failedAttemptCount == 0 && getShedder().isAboveLimit(getTrafficClass())) {
-      fail(LoadShedder.REASON, null);
-    }
   }
 
   void setRouter(GroupRouter router) {

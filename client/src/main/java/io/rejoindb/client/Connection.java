@@ -29,9 +29,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  /** Twice what a server decodes ahead. More would wait in socket buffers and could not be shed. */
-  static final int MAX_IN_FLIGHT_COUNT = 8_192;
-
   final ServerAddress address;
   private final IoContext context;
   private final BiConsumer<Connection, Throwable> closeListener;
@@ -141,17 +138,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (ready == null || !isEstablished()) {
       return;
     }
-    while (canSendRequest() && ready.isWritable()) {
+    while (!unsent.isEmpty() && ready.isWritable()) {
       ByteBuf batch = ready.alloc().ioBuffer(Math.min(MAX_BATCH_BYTES, 256 * unsent.size()));
-      while (canSendRequest() && batch.readableBytes() < MAX_BATCH_BYTES) {
+      while (!unsent.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES) {
         encodeRequest(unsent.remove(), batch);
       }
       ready.writeAndFlush(batch, ready.voidPromise());
     }
-  }
-
-  private boolean canSendRequest() {
-    return !unsent.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT;
   }
 
   private void encodeRequest(Request request, ByteBuf batch) {
@@ -217,9 +210,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         throw new IOException(address + " sent a reply without a request: " + reply);
       }
       request.onReply(this, reply);
-    }
-    if (canSendRequest()) {
-      scheduleFlush();
     }
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final long TICK_MILLIS = 10;
   private static final int MAX_CALLS_PER_PASS = 1_024;
+  private static final long BATCH_DELAY_MILLIS = 1;
+  private static final int MIN_DELAYED_BACKLOG_COUNT = 512;
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Set during an inline refusal, so that a callback that submits again does not recurse. */
@@ -40,6 +42,7 @@ final class Dispatcher {
 
   private final Object inboxLock = new Object();
   private final ArrayDeque<Call<?>> inbox = new ArrayDeque<>();
+  private boolean isDrainRequested;
   private boolean isClosed;
 
   Dispatcher(IoContext context, Supplier<LoadShedder> shedderFactory) {
@@ -75,20 +78,32 @@ final class Dispatcher {
     return routersBySlot[call.slot].shedder;
   }
 
-  /** Only the first call of a batch wakes the I/O thread. */
+  /**
+   * Only the first call of a batch wakes the I/O thread. A call behind a long backlog has to wait
+   * anyway, so it does so after a delay, which saves system calls in the client and the server.
+   */
   private void addToInbox(Call<?> call) {
+    boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
     String rejection;
     synchronized (inboxLock) {
       if (!isClosed && (call.isAdmitted() || inbox.size() < context.settings().maxQueuedCalls())) {
         inbox.add(call);
-        if (inbox.size() == 1) {
-          context.eventLoop().execute(drainTask);
-        }
+        requestDrain(canDelay);
         return;
       }
       rejection = isClosed ? CallQueue.CLOSED_REASON : CallQueue.FULL_REASON;
     }
     call.fail(rejection, null);
+  }
+
+  /** The caller holds {@code inboxLock}, so the event loop has not been shut down. */
+  private void requestDrain(boolean canDelay) {
+    if (!canDelay && !isDrainRequested) {
+      isDrainRequested = true;
+      context.eventLoop().execute(drainTask);
+    } else if (inbox.size() == 1) {
+      context.eventLoop().schedule(drainTask, BATCH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Thread-safe. Fails all calls, and returns when their callbacks have run. */
@@ -124,6 +139,7 @@ final class Dispatcher {
         calls.add(inbox.remove());
       }
       hasMoreCalls = !inbox.isEmpty();
+      isDrainRequested = hasMoreCalls;
     }
     for (Call<?> call : calls) {
       trackDeadline(call);

@@ -231,9 +231,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearchIfDue(nowNanos);
     }
     refreshWatermarkIfDue(nowNanos);
-    if (shedder.updateLimit(nowNanos)) {
-      connections.visitCalls(Call::shedIfUnsent);
-    }
+    shedder.updateLimit(nowNanos);
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (!hasCalls) {

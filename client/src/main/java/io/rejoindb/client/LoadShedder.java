@@ -33,8 +33,8 @@ final class LoadShedder {
 
   LoadShedder(int capacity, boolean hasLargeCalls, LongAdder clientUnansweredCount, long nowNanos) {
     this.capacity = capacity;
-    this.reads = new ClassState(hasLargeCalls, clientUnansweredCount, nowNanos);
-    this.writes = new ClassState(hasLargeCalls, clientUnansweredCount, nowNanos);
+    this.reads = new ClassState(capacity, hasLargeCalls, clientUnansweredCount, nowNanos);
+    this.writes = new ClassState(capacity, hasLargeCalls, clientUnansweredCount, nowNanos);
   }
 
   /** Thread-safe. */
@@ -53,41 +53,36 @@ final class LoadShedder {
     return getState(trafficClass).isOverloaded ? REASON : CallQueue.FULL_REASON;
   }
 
-  boolean isAboveLimit(TrafficClass trafficClass) {
-    return getBacklog(trafficClass).getPendingCount() > computeClassLimit(trafficClass);
-  }
-
   void onLeaderChanged(long nowNanos) {
     reads.onLeaderChanged(nowNanos);
     writes.onLeaderChanged(nowNanos);
   }
 
-  /** Returns whether a class has become overloaded. */
-  boolean updateLimit(long nowNanos) {
-    if (isShedding() && nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
+  void updateLimit(long nowNanos) {
+    if (isDraining(TrafficClass.READ) || isDraining(TrafficClass.WRITE)) {
+      lastOverloadNanos = nowNanos;
+    } else if (isShedding() && nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {
       reads.isOverloaded = false;
       writes.isOverloaded = false;
     }
-    boolean startsSheddingReads = updateLimit(reads, nowNanos);
-    boolean startsSheddingWrites = updateLimit(writes, nowNanos);
-    return startsSheddingReads || startsSheddingWrites;
+    updateLimit(reads, nowNanos);
+    updateLimit(writes, nowNanos);
   }
 
-  private boolean updateLimit(ClassState state, long nowNanos) {
+  private void updateLimit(ClassState state, long nowNanos) {
     LoadWindow window = state.backlog.pollWindow(nowNanos);
     if (window == null) {
-      return false;
+      return;
     }
     state.baseLatencyNanos = Math.min(state.baseLatencyNanos, window.minLatencyNanos());
     if (state.isOverloaded) {
       continueShedding(state, window);
-      return false;
+      return;
     }
     LoadWindow overload = state.detector.detectOverload(window);
     if (overload != null) {
       startShedding(state, overload);
     }
-    return state.isOverloaded;
   }
 
   private void startShedding(ClassState state, LoadWindow overload) {
@@ -125,6 +120,11 @@ final class LoadShedder {
         Math.max(MIN_PENDING_LIMIT, reads.computeTargetCount() + writes.computeTargetCount());
   }
 
+  /** Returns whether the backlog from before the shedding still exceeds the limit. */
+  private boolean isDraining(TrafficClass trafficClass) {
+    return getBacklog(trafficClass).getPendingCount() > computeClassLimit(trafficClass);
+  }
+
   private int computeClassLimit(TrafficClass trafficClass) {
     ClassState state = getState(trafficClass);
     if (!state.isOverloaded) {
@@ -159,9 +159,11 @@ final class LoadShedder {
     /** The lowest latency with this leader, which is taken to include no queueing. */
     long baseLatencyNanos = Long.MAX_VALUE;
 
-    ClassState(boolean hasLargeCalls, LongAdder clientUnansweredCount, long nowNanos) {
+    ClassState(
+        int capacity, boolean hasLargeCalls, LongAdder clientUnansweredCount, long nowNanos) {
       backlog = new Backlog(clientUnansweredCount, nowNanos);
-      detector = new OverloadDetector(hasLargeCalls, clientUnansweredCount::sum, nowNanos);
+      detector =
+          new OverloadDetector(capacity, hasLargeCalls, clientUnansweredCount::sum, nowNanos);
     }
 
     void onLeaderChanged(long nowNanos) {

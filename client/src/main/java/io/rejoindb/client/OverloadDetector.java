@@ -17,7 +17,7 @@ final class OverloadDetector {
   /** A bounded batch of large values can take seconds to submit, and longer to answer. */
   private static final int MIN_LARGE_CALL_COUNT = 4_096;
 
-  // The short delay suffices if the excess is high, or if an overload recurs.
+  private static final int LONG_BACKLOG_COUNT = 2_048;
   private static final int HIGH_EXCESS_COUNT = 4_096;
   private static final long RECURRENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SHORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -26,23 +26,24 @@ final class OverloadDetector {
   /** A new leader is slow until the JIT has compiled its request path. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private final int maxBurstCount;
   private final int minPendingCount;
   private final LongSupplier clientUnansweredCount;
 
   private long leaderChangeNanos;
   private long lastOverloadNanos;
+  private long lastClientUnansweredCount;
 
-  /**
-   * Growing windows minus others. Answers come in batches, so not every window of an overload
-   * grows.
-   */
+  /** Growing windows minus others. Answers come in batches, so an overload has some of those. */
   private int growingWindowCount;
 
   // These start at the end of the first growing window, which may include idle time.
   private @Nullable LoadWindow growth;
-  private long initialClientUnansweredCount;
+  private long clientExcessCount;
 
-  OverloadDetector(boolean hasLargeCalls, LongSupplier clientUnansweredCount, long nowNanos) {
+  OverloadDetector(
+      int maxBurstCount, boolean hasLargeCalls, LongSupplier clientUnansweredCount, long nowNanos) {
+    this.maxBurstCount = maxBurstCount;
     this.minPendingCount = hasLargeCalls ? MIN_LARGE_CALL_COUNT : MIN_SMALL_CALL_COUNT;
     this.clientUnansweredCount = clientUnansweredCount;
     onLeaderChanged(nowNanos);
@@ -60,21 +61,24 @@ final class OverloadDetector {
 
   /** Returns the interval of an overload if {@code window} completes one, and then starts again. */
   @Nullable LoadWindow detectOverload(LoadWindow window) {
-    boolean isFirstWindow = growingWindowCount == 0;
-    growingWindowCount =
-        isGrowing(window)
-            ? Math.min(growingWindowCount + 1, MIN_GROWING_WINDOW_COUNT)
-            : Math.max(growingWindowCount - 1, 0);
+    long clientGrowthCount = clientUnansweredCount.getAsLong() - lastClientUnansweredCount;
+    lastClientUnansweredCount += clientGrowthCount;
     if (growingWindowCount == 0) {
-      return null;
-    }
-    if (isFirstWindow) {
       growth = null;
-      initialClientUnansweredCount = clientUnansweredCount.getAsLong();
+      clientExcessCount = 0;
+    } else {
+      growth = growth == null ? window : growth.appendWindow(window);
+      clientExcessCount += clientGrowthCount;
+    }
+    if (!isGrowing(window) || clientGrowthCount <= window.computeExcessCount() / 2) {
+      // A leader with many connections answers each in rare, large batches. Those are no recovery.
+      if (window.minLatencyNanos() <= LONG_DELAY_NANOS) {
+        growingWindowCount = Math.max(growingWindowCount - 1, 0);
+      }
       return null;
     }
-    growth = growth == null ? window : growth.appendWindow(window);
-    if (!isGrowing(growth) || !isOverloaded(window, growth.computeExcessCount())) {
+    growingWindowCount = Math.min(growingWindowCount + 1, MIN_GROWING_WINDOW_COUNT);
+    if (growth == null || !isGrowing(growth) || !isOverloaded(window)) {
       return null;
     }
     growingWindowCount = 0;
@@ -85,15 +89,18 @@ final class OverloadDetector {
     return window.computeExcessCount() > MIN_EXCESS_PER_ANSWER * window.answeredCount();
   }
 
-  private boolean isOverloaded(LoadWindow window, long excessCount) {
-    long clientExcessCount = clientUnansweredCount.getAsLong() - initialClientUnansweredCount;
+  private boolean isOverloaded(LoadWindow window) {
+    if (window.pendingCount() <= minPendingCount
+        || window.endNanos() - leaderChangeNanos <= WARM_UP_NANOS) {
+      return false;
+    }
+    if (clientExcessCount > maxBurstCount && window.pendingCount() > LONG_BACKLOG_COUNT) {
+      return true;
+    }
+    boolean isExcessHigh = clientExcessCount > HIGH_EXCESS_COUNT;
     boolean isRecurring = window.endNanos() - lastOverloadNanos < RECURRENCE_NANOS;
-    long maxDelayNanos =
-        isRecurring || clientExcessCount > HIGH_EXCESS_COUNT ? SHORT_DELAY_NANOS : LONG_DELAY_NANOS;
-    return growingWindowCount >= MIN_GROWING_WINDOW_COUNT
-        && window.pendingCount() > minPendingCount
-        && window.minLatencyNanos() > maxDelayNanos
-        && clientExcessCount > excessCount / 2
-        && window.endNanos() - leaderChangeNanos > WARM_UP_NANOS;
+    long maxDelayNanos = isExcessHigh || isRecurring ? SHORT_DELAY_NANOS : LONG_DELAY_NANOS;
+    return growingWindowCount == MIN_GROWING_WINDOW_COUNT
+        && window.minLatencyNanos() > maxDelayNanos;
   }
 }

@@ -47,6 +47,21 @@ class LoadShedderTest {
   }
 
   @Test
+  void shedsWhileAnswersComeInRareBatches() {
+    runLoad(
+        10_300,
+        () -> {
+          reads.answerRate = nowMillis % 1_500 < 200 ? 4 : 0;
+          reads.submitCalls(1);
+        });
+    reads.resetCounts();
+
+    runLoad(1_500, () -> reads.submitCalls(1));
+
+    assertThat(reads.refusedCount).isEqualTo(1_500);
+  }
+
+  @Test
   void detectsARecurringOverloadSooner() {
     reads.answerRate = 1;
     runLoad(5_000, () -> reads.submitCalls(2));
@@ -164,18 +179,27 @@ class LoadShedderTest {
   @Test
   void admitsAClosedLoopWhoseCallsAccumulateOnASlowConnection() {
     writes.answerRate = 1;
-    reads.submitCalls(30_000);
+    long startMillis = nowMillis;
 
     runLoad(
         8_000,
         () -> {
-          int idleCount = 30_000 - reads.getPendingCount() - writes.getPendingCount();
+          int concurrency = (int) Math.min(30_000, 150 * (nowMillis - startMillis));
+          int idleCount = concurrency - reads.getPendingCount() - writes.getPendingCount();
           writes.submitCalls(idleCount / 4);
           reads.submitCalls(idleCount - idleCount / 4);
         });
 
-    assertThat(writes.getPendingCount()).isGreaterThan(20_000);
     assertThat(reads.refusedCount + writes.refusedCount).isZero();
+  }
+
+  @Test
+  void detectsAnExcessAboveTheCapacitySooner() {
+    reads.answerRate = 600;
+
+    runLoad(260, () -> reads.submitCalls(1_200));
+
+    assertThat(shedder.isShedding()).isTrue();
   }
 
   @Test

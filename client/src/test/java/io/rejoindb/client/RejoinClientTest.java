@@ -368,13 +368,16 @@ class RejoinClientTest {
   }
 
   @Test
-  void answersABurstThatExceedsTheInFlightLimit() {
-    List<CompletableFuture<Long>> results =
-        IntStream.range(0, 3 * Connection.MAX_IN_FLIGHT_COUNT)
-            .mapToObj(index -> client.submit(READ))
-            .toList();
+  void sendsCallsThatJoinALongBacklog() throws InterruptedException {
+    client.execute(READ);
+    first.isSilent = true;
+    IntStream.range(0, 1_000).forEach(index -> submitWrite(client, () -> {}));
+    waitUntil(() -> first.dataRequests.size() > 1_000);
 
-    assertThat(results).allMatch(result -> result.join() == 1);
+    CompletableFuture<Long> last = client.submit(WRITE.withToken("last"));
+
+    waitUntil(() -> first.dataRequests.stream().anyMatch(request -> request.contains("last")));
+    assertThat(last).isNotDone();
   }
 
   @Test
