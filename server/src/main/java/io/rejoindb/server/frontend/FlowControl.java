@@ -14,6 +14,7 @@ final class FlowControl {
   private final MemoryBudget memoryBudget;
 
   private long reservedBytes;
+  private int reservedRequestCount;
 
   FlowControl(Channel channel, ClientState client, RequestReader reader, ReplyWriter writer) {
     this.channel = channel;
@@ -32,6 +33,7 @@ final class FlowControl {
     return queuedBytes < MemoryBudget.ALLOWANCE_BYTES
         || (queuedBytes < MAX_QUEUED_REQUEST_BYTES
             && writer.getQueuedCount() < MAX_QUEUED_COUNT
+            && memoryBudget.hasRequestCapacity(writer.getQueuedCount())
             && !memoryBudget.isExhausted());
   }
 
@@ -44,6 +46,8 @@ final class FlowControl {
     long usedBytes =
         reader.getBufferedBytes() + writer.getQueuedRequestBytes() + writer.getUnsentBytes();
     reservedBytes = memoryBudget.updateReservation(reservedBytes, usedBytes);
+    reservedRequestCount =
+        memoryBudget.updateRequestReservation(reservedRequestCount, writer.getQueuedCount());
     if (channel.config().isAutoRead() == reader.hasInput()) {
       channel.config().setAutoRead(!reader.hasInput());
     }
@@ -51,5 +55,6 @@ final class FlowControl {
 
   void releaseReservation() {
     reservedBytes = memoryBudget.updateReservation(reservedBytes, 0);
+    reservedRequestCount = memoryBudget.updateRequestReservation(reservedRequestCount, 0);
   }
 }

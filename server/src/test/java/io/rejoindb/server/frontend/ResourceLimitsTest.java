@@ -95,6 +95,26 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
+  void limitsTheDecodedRequestsOfAllConnectionsAndLosesNone() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 100, 64 << 20, 0), false);
+    String[] pipeline = Collections.nCopies(2_048, "GET b").toArray(String[]::new);
+    for (int index = 0; index < MemoryBudget.MAX_REQUEST_COUNT / pipeline.length; index++) {
+      server.connect().send(pipeline);
+    }
+    await()
+        .until(() -> server.getCount(FrontendCounter.COMMANDS) == MemoryBudget.MAX_REQUEST_COUNT);
+    int expectedCount = MemoryBudget.MAX_REQUEST_COUNT + MemoryBudget.ALLOWANCE_REQUEST_COUNT;
+
+    client.send(pipeline);
+    await().until(() -> server.getCount(FrontendCounter.COMMANDS) >= expectedCount);
+
+    assertThat(server.connect().call("PING")).isEqualTo("PONG");
+    assertThat(server.getCount(FrontendCounter.COMMANDS)).isEqualTo(expectedCount + 1);
+    server.replica.startServing();
+    assertThat(client.receive(pipeline.length)).containsOnly("nil");
+  }
+
+  @Test
   void refusesConnectionsBeyondTheLimit() throws IOException {
     startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 1, 1 << 20, 1), false);
 
