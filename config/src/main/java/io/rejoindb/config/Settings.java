@@ -131,9 +131,10 @@ public final class Settings {
   static final Setting<Long> MAX_FOLLOWER_LAG =
       register(
           Setting.ofByteCount(
-              "leaders.max_follower_lag",
-              "64MiB",
-              "How much committed log a follower may lack before its leader slows the writes."));
+                  "leaders.max_follower_lag",
+                  "64MiB",
+                  "How much committed log a follower may lack before its leader slows the writes. At least 1MiB.")
+              .map(Settings::checkMaxFollowerLag));
 
   public static final Setting<Boolean> BALANCE_LEADERS =
       register(
@@ -176,6 +177,14 @@ public final class Settings {
       throw new IllegalArgumentException("expected a UUID, but got \"" + text + "\"");
     }
     return new ClusterId(UUID.fromString(text));
+  }
+
+  /** A lagging follower may limit commits to an eighth of {@code byteCount} per second. */
+  private static long checkMaxFollowerLag(long byteCount) {
+    if (byteCount < (1 << 20)) {
+      throw new IllegalArgumentException("expected at least 1MiB, but got " + byteCount + " bytes");
+    }
+    return byteCount;
   }
 
   private static <T> Setting<T> register(Setting<T> setting) {

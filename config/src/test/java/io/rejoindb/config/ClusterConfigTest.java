@@ -75,6 +75,12 @@ class ClusterConfigTest {
   }
 
   @Test
+  void rejectsAFollowerLagThatWouldDelayEveryCommit() {
+    assertThatThrownBy(() -> load(MINIMAL + "[leaders]\nmax_follower_lag = \"0MiB\"\n"))
+        .hasMessageContaining(":6: leaders.max_follower_lag: expected at least 1MiB");
+  }
+
+  @Test
   void rejectsAHeartbeatThatCannotPreventElections() {
     assertThatThrownBy(() -> load(MINIMAL + "[timing]\nheartbeat_interval = \"1s\"\n"))
         .hasMessageContaining(":6: timing.heartbeat_interval")
