@@ -8,7 +8,7 @@ import io.rejoindb.storage.log.LogOptions;
  * <p>Compaction keeps as much log as the store is large, since beyond that an image is the cheaper
  * way to catch up, within the two retention bounds.
  *
- * @param minRetainedBytes the log that is kept even beside a tiny store
+ * @param minRetainedBytes the log that is kept even beside a small store
  * @param maxRetainedBytes the log that is kept beside a large store
  * @param maxPinnedBytes the most log that is kept for a peer that is catching up
  * @param maxUnflushedBytes the log after the store's flushed index at which a flush is requested.

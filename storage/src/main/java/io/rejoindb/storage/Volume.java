@@ -18,9 +18,7 @@ import io.rejoindb.storage.identity.VolumeRoot;
 import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
-import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.Log;
-import io.rejoindb.storage.log.LogRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -46,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * An {@link ImageUnavailableException} ends only the transfer. Any other failure is fatal.
  */
 public final class Volume implements ImageProvider, Closeable {
-  private static final String EXPORT_PREFIX = "export-";
-
   private final Disk disk;
   private final VolumeRoot root;
   private final StateStore.Factory stores;
@@ -109,11 +105,7 @@ public final class Volume implements ImageProvider, Closeable {
       Executor executor)
       throws IOException {
     VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
-    for (String name : disk.list(Disk.ROOT)) {
-      if (name.startsWith(EXPORT_PREFIX)) {
-        disk.deleteRecursively(name);
-      }
-    }
+    ImageExport.deleteCheckpoints(disk);
     Volume volume = new Volume(disk, root, stores, options, random.nextLong(), executor);
     try {
       volume.saveState(volume.getState().withNewGeneration(GenerationId.draw(random)));
@@ -193,12 +185,7 @@ public final class Volume implements ImageProvider, Closeable {
 
   @Override
   public ImageSource exportImage(boolean includeLog) throws IOException {
-    String directory = EXPORT_PREFIX + exportCount.incrementAndGet();
-    Closeable cleanup =
-        () -> {
-          retention.unpin(directory);
-          disk.deleteRecursively(directory);
-        };
+    ImageExport export = new ImageExport(disk, stores, retention, exportCount.incrementAndGet());
     try {
       History history = getState().history();
       Log log;
@@ -207,25 +194,15 @@ public final class Volume implements ImageProvider, Closeable {
           throw new ImageUnavailableException("the volume belongs to no history yet");
         }
         log = data.log();
-        retention.pin(directory, data.store().getAppliedState().position().index().next());
-        data.store().checkpoint(directory);
+        export.createCheckpoint(data.store());
       }
-      // The receiver verifies the files, and asks for ImageSource.verifyFiles if one fails.
-      LogPosition applied = stores.verifyExcept(disk, directory, _ -> true).position();
-      LogRange range = includeLog ? log.getRange() : LogRange.createEmpty(applied);
-      if (!range.contains(applied) || !history.equals(getState().history())) {
-        throw new ImageUnavailableException("the log or its history changed during the export");
+      ImageSource image = export.openImage(history.id(), log, includeLog);
+      if (!history.equals(getState().history())) {
+        throw new ImageUnavailableException("the history changed during the export");
       }
-      return new LocalImage(
-          disk,
-          stores,
-          directory,
-          history.id(),
-          log,
-          range.removeThrough(applied.index()),
-          cleanup);
+      return image;
     } catch (IOException failure) {
-      try (cleanup) {
+      try (export) {
         throw failure;
       }
     }
