@@ -16,11 +16,9 @@ import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaContext;
-import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,35 +28,16 @@ import org.jspecify.annotations.Nullable;
  * Safety rests on Prepare, in which each participant checks the coordinator's log against its own.
  */
 public final class Coordinator {
-  private static final int MAX_BACKOFF_EXPONENT = 5;
-
-  /** How many election timeouts other groups get to answer; a JVM that has just started is slow. */
-  private static final int WATERMARK_TIMEOUT_COUNT = 5;
-
-  /** Confirms that the reporters are still there before a Prepare unproves them. */
-  private static final class ProbeRound {
-    final long number;
-    final long deadline;
-    long resendTime;
-    boolean hasWatermarks;
-
-    ProbeRound(long number, long deadline) {
-      this.number = number;
-      this.deadline = deadline;
-    }
-  }
-
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final Announcer announcer;
   private final Assessor assessor;
   private final ForcedRecovery forcedRecovery;
+  private final RetrySchedule retries;
   private final Consumer<Membership> onPrepared;
   private @Nullable ProbeRound probe;
   private @Nullable PrepareRound prepare;
   private @Nullable RecoveryObstacle obstacle;
-  private long retryTime = Timers.LONG_AGO;
-  private int failureCount;
 
   public Coordinator(
       ReplicaContext context,
@@ -72,6 +51,7 @@ public final class Coordinator {
     this.announcer = announcer;
     this.assessor = new Assessor(context, log, admissionState, imageFetcher);
     this.forcedRecovery = new ForcedRecovery(context);
+    this.retries = new RetrySchedule(context);
     this.onPrepared = onPrepared;
     context.addRoleReset(this::cancelRound);
   }
@@ -114,7 +94,7 @@ public final class Coordinator {
       assessor.onLeaderHeard();
       forcedRecovery.finish();
       obstacle = null;
-      failureCount = 0;
+      retries.resetFailureCount();
     } else if (prepare != null) {
       continuePrepare(prepare);
     } else {
@@ -160,8 +140,8 @@ public final class Coordinator {
             ? forcedRecovery.findObstacle(
                 evidence, assessor.getHighestOtherEpoch(evidence.getHistory().id()))
             : assessor.findObstacle(evidence);
-    if (found == null && failureCount > 0 && isYielding()) {
-      staggerRetry();
+    if (found == null && isYielding()) {
+      retries.staggerRetry();
     }
     setObstacle(
         found != null
@@ -172,43 +152,25 @@ public final class Coordinator {
                 "this member coordinates the recovery"));
     if (found != null || context.isLeaving() || context.isStorageStalled()) {
       probe = null;
-    } else if (context.timers.isDue(retryTime)) {
+    } else if (retries.isRoundDue()) {
       continueProbe(probe != null ? probe : startProbe(), evidence);
     }
   }
 
   private ProbeRound startProbe() {
-    long watermarkTimeout = WATERMARK_TIMEOUT_COUNT * context.timing.electionTimeout();
-    long deadline =
-        context.timers.now()
-            + Math.max(getRoundTimeout(), watermarkTimeout + context.timing.electionTimeout());
-    ProbeRound round = new ProbeRound(announcer.drawProbeNumber(), deadline);
+    ProbeRound round = new ProbeRound(context, announcer, retries.getRoundTimeout());
     probe = round;
-    context
-        .ports
-        .watermarks()
-        .fetchWatermarks(
-            Duration.ofNanos(watermarkTimeout),
-            watermarks -> {
-              watermarks.forEach(assessor::addWatermark);
-              round.hasWatermarks = true;
-              context.timers.requestReview();
-            });
+    round.fetchWatermarks(assessor::addWatermark);
     return round;
   }
 
   private void continueProbe(ProbeRound round, Evidence evidence) {
-    if (round.hasWatermarks
-        && evidence.getValid().stream()
-            .allMatch(other ->
-                other.equals(evidence.getOwn())
-                    || context.peers.hasAnswered(other.peer(), round.number))) {
-      prepare = new PrepareRound(context, evidence, getRoundTimeout());
-    } else if (context.timers.isDue(round.deadline)) {
+    if (round.isComplete(evidence)) {
+      prepare = new PrepareRound(context, evidence, retries.getRoundTimeout());
+    } else if (round.hasTimedOut()) {
       failRound();
-    } else if (context.timers.isDue(round.resendTime)) {
-      round.resendTime = context.timers.now() + context.timing.heartbeatInterval();
-      announcer.sendProbes(round.number);
+    } else {
+      round.sendProbesIfDue();
     }
   }
 
@@ -268,35 +230,13 @@ public final class Coordinator {
                 "its seat is a placeholder"));
   }
 
-  private long getRoundTimeout() {
-    return (2 * context.timing.electionTimeout()) << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
-  }
-
   private void failRound() {
     cancelRound();
-    postponeRetry(context.drawBackoff(getMinimumBackoff()));
-    failureCount++;
+    retries.recordFailure();
   }
 
   private boolean isYielding() {
     return obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.YIELDING;
-  }
-
-  /**
-   * Processes of one name may not see each other's reports, so each takes itself for the first. All
-   * stop yielding at the same moment, which may be long after their backoffs have ended.
-   */
-  private void staggerRetry() {
-    postponeRetry(context.ports.random().nextLong(getMinimumBackoff()));
-  }
-
-  private long getMinimumBackoff() {
-    return context.timing.heartbeatInterval() << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
-  }
-
-  private void postponeRetry(long delay) {
-    retryTime = Math.max(retryTime, context.timers.now() + delay);
-    context.timers.scheduleReview(retryTime);
   }
 
   private void cancelRound() {
