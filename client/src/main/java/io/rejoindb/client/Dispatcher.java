@@ -62,7 +62,6 @@ final class Dispatcher {
    */
   void submit(Call<?> call, boolean canRefuseInline) {
     if (hasTopology && !call.tryAdmit(getShedder(call)) && canRefuseInline && !IS_REFUSING.get()) {
-
       IS_REFUSING.set(true);
       try {
         call.refuse(getShedder(call));

@@ -36,21 +36,21 @@ public final class RejoinClient implements AutoCloseable {
     this.identity = identity;
     this.ioThreadCount = ioThreadCount;
     this.resources = new IoResources(2 * ioThreadCount);
-    List<EventLoop> eventLoops = resources.getEventLoops();
     LongAdder unansweredCount = new LongAdder();
     this.dispatchers =
-        IntStream.range(0, eventLoops.size())
-            .mapToObj(index ->
-                new Dispatcher(
-                    new IoContext(
-                        eventLoops.get(index), resources, settings, identity, new ProbeBudget()),
-                    () ->
-                        new LoadShedder(
-                            settings.maxQueuedCalls(),
-                            index >= ioThreadCount,
-                            unansweredCount,
-                            System.nanoTime())))
+        IntStream.range(0, 2 * ioThreadCount)
+            .mapToObj(index -> createDispatcher(index, unansweredCount))
             .toList();
+  }
+
+  private Dispatcher createDispatcher(int index, LongAdder unansweredCount) {
+    EventLoop eventLoop = resources.getEventLoops().get(index);
+    boolean hasLargeCalls = index >= ioThreadCount;
+    return new Dispatcher(
+        new IoContext(eventLoop, resources, settings, identity, new ProbeBudget()),
+        () ->
+            new LoadShedder(
+                settings.maxQueuedCalls(), hasLargeCalls, unansweredCount, System.nanoTime()));
   }
 
   public static ClientBuilder builder() {

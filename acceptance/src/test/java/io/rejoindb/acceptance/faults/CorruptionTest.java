@@ -53,7 +53,7 @@ class CorruptionTest {
   private RejoinClient client;
   private BackgroundLoad load;
   private List<MemberName> members;
-  private MemberName victim;
+  private MemberName target;
   private Path volume;
 
   @BeforeEach
@@ -64,17 +64,17 @@ class CorruptionTest {
     LARGE_RECORDS.writeAll(client);
     load = clusters.startLoad(cluster);
     members = listLeaderFirst(cluster);
-    victim = members.getFirst();
-    volume = cluster.getProcess(victim).getVolume();
+    target = members.getFirst();
+    volume = cluster.getProcess(target).getVolume();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"identity-a", "identity-b"})
   void damagedIdentityCopyIsRepairedFromTheOther(String fileName) throws Exception {
-    cluster.kill(List.of(victim));
+    cluster.kill(List.of(target));
     flipBit(volume.resolve(fileName), 40);
 
-    ServerProcess process = cluster.start(victim);
+    ServerProcess process = cluster.start(target);
     process.waitForEvent("PROVEN", TIMEOUT);
 
     assertThat(process.readLog()).contains("Repairing [" + fileName + "]");
@@ -84,27 +84,27 @@ class CorruptionTest {
 
   @Test
   void logDamageIsFoundAtRestart() throws Exception {
-    cluster.kill(List.of(victim));
+    cluster.kill(List.of(target));
     corruptValue(".log", LARGE_RECORDS.createValue(15));
 
-    assertRebuilds(cluster.start(victim));
+    assertRebuilds(cluster.start(target));
   }
 
   @Test
   void manifestDamageIsFoundAtRestart() throws Exception {
-    cluster.getProcess(victim).stop();
+    cluster.getProcess(target).stop();
     for (Path file : Directories.listTree(volume)) {
       if (file.getFileName().toString().startsWith("MANIFEST-")) {
         flipBit(file, Files.size(file) / 2);
       }
     }
 
-    assertRebuilds(cluster.start(victim));
+    assertRebuilds(cluster.start(target));
   }
 
   @Test
   void leaderSendsNoDamagedLogEntryToALearner() throws Exception {
-    ServerProcess leader = restartVictimAsLeader();
+    ServerProcess leader = restartTargetAsLeader();
     corruptValue(".log", SMALL_RECORDS.createValue(0));
 
     List<ServerProcess> learners = new ArrayList<>();
@@ -122,7 +122,7 @@ class CorruptionTest {
   @ParameterizedTest
   @ValueSource(strings = {".sst", ".blob"})
   void leaderServesNoValueFromADamagedDataFile(String suffix) throws Exception {
-    ServerProcess leader = restartVictimAsLeader();
+    ServerProcess leader = restartTargetAsLeader();
     BulkRecords records = suffix.equals(".sst") ? SMALL_RECORDS : LARGE_RECORDS;
     corruptValue(suffix, records.createValue(7));
 
@@ -138,7 +138,7 @@ class CorruptionTest {
     for (int round = 0; round < 40; round++) {
       new BulkRecords(2, 1 << 20).writeAll(client);
     }
-    ServerProcess source = restartVictimAsLeader();
+    ServerProcess source = restartTargetAsLeader();
     moveLeaderTo(cluster, members.get(1));
     corruptValue(suffix, (suffix.equals(".sst") ? SMALL_RECORDS : LARGE_RECORDS).createValue(7));
 
@@ -148,7 +148,7 @@ class CorruptionTest {
       learner.waitForEvent("PROVEN", TIMEOUT, "VOLUME_CORRUPT");
       assertThat(learner.readLog())
           .contains("event=SNAPSHOT_INSTALLED")
-          .doesNotContain(" bytes from " + victim);
+          .doesNotContain(" bytes from " + target);
     }
 
     assertRebuilds(source);
@@ -156,7 +156,7 @@ class CorruptionTest {
 
   @Test
   void verifyFindsDamageThatAFollowerNeverReads() throws Exception {
-    ServerProcess follower = restartVictimAsLeader();
+    ServerProcess follower = restartTargetAsLeader();
     moveLeaderTo(cluster, members.get(1));
     corruptValue(".sst", SMALL_RECORDS.createValue(7));
 
@@ -166,27 +166,27 @@ class CorruptionTest {
   }
 
   /** The restart flushes the store, and empties the caches. */
-  private ServerProcess restartVictimAsLeader() throws Exception {
-    cluster.getProcess(victim).stop();
-    ServerProcess process = cluster.start(victim);
+  private ServerProcess restartTargetAsLeader() throws Exception {
+    cluster.getProcess(target).stop();
+    ServerProcess process = cluster.start(target);
     process.waitForEvent("PROVEN", TIMEOUT);
-    moveLeaderTo(cluster, victim);
+    moveLeaderTo(cluster, target);
     return process;
   }
 
   /**
-   * Asserts that the victim's {@code process} finds the damage if it leads during {@code read}. It
-   * repeats {@code read} only after the victim has lost its leadership without finding it.
+   * Asserts that the target's {@code process} finds the damage if it leads during {@code read}. It
+   * repeats {@code read} only after the target has lost its leadership without finding it.
    */
   private void assertLeaderFindsDamage(ServerProcess process, DamagedRead read) throws Exception {
     do {
-      moveLeaderTo(cluster, victim);
+      moveLeaderTo(cluster, target);
       Term term = cluster.getAdmin().getGroupStatus(GROUP).term();
       read.run();
       GroupStatus status = cluster.getAdmin().getGroupStatus(GROUP);
-      if (victim.equals(status.leader()) && status.term().equals(term)) {
+      if (target.equals(status.leader()) && status.term().equals(term)) {
         assertThat(process.readLog())
-            .as("the log of %s, which led throughout term %s", victim, term)
+            .as("the log of %s, which led throughout term %s", target, term)
             .contains("event=VOLUME_CORRUPT");
       }
     } while (!process.hasLoggedEvent("VOLUME_CORRUPT"));
@@ -216,20 +216,20 @@ class CorruptionTest {
 
   private void assertRepaired() throws Exception {
     cluster.waitUntilHealthy();
-    moveLeaderTo(cluster, victim);
+    moveLeaderTo(cluster, target);
     SMALL_RECORDS.assertIntact(client);
     LARGE_RECORDS.assertIntact(client);
     load.verify();
     Cli.assertSucceeds(
         "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
-    cluster.getProcess(victim).stop();
+    cluster.getProcess(target).stop();
     Cli.assertSucceeds("inspect", "--volume", volume);
   }
 
-  /** Flips one bit of {@code value} in each of the victim's files that ends with {@code suffix}. */
+  /** Flips one bit of {@code value} in each of the target's files that ends with {@code suffix}. */
   private void corruptValue(String suffix, byte[] value) throws Exception {
     String prefix = new String(value, 0, 16, StandardCharsets.ISO_8859_1);
-    ServerProcess process = cluster.getProcess(victim);
+    ServerProcess process = cluster.getProcess(target);
     int fileCount = 0;
     process.pause();
     for (Path file : Directories.listTree(volume)) {

@@ -37,7 +37,7 @@ class VerifyTest {
     cluster.getProcess(stoppedMember).stop();
     assertThat(runVerify(cluster, 1)).contains("not every member", stoppedMember + "  unreachable");
 
-    plantRow(volume);
+    insertRow(volume);
     cluster.start(stoppedMember);
     cluster.waitUntilHealthy();
     assertThat(runVerify(cluster, 1)).contains("the replicas DIFFER");
@@ -51,7 +51,7 @@ class VerifyTest {
   }
 
   /** Adds a row with valid checksums, as a bug in applying the log would. */
-  private static void plantRow(Path volume) throws Exception {
+  private static void insertRow(Path volume) throws Exception {
     Path currentFile;
     try (Stream<Path> files = Files.walk(volume)) {
       currentFile = files.filter(path -> path.endsWith("CURRENT")).findFirst().orElseThrow();

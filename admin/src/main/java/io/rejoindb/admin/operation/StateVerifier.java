@@ -50,7 +50,7 @@ public final class StateVerifier {
 
   public GroupDigests verifyGroup(GroupId group) {
     GroupView view = client.observeGroup(group);
-    DigestReport marker = placeMarker(view);
+    DigestReport marker = appendMarker(view);
     Map<MemberName, DigestReport> reports = new TreeMap<>();
     for (Seat seat : view.getSeats()) {
       if (seat.kind() == MemberKind.DATA) {
@@ -67,10 +67,10 @@ public final class StateVerifier {
     }
     List<MemberDigest> members = new ArrayList<>();
     reports.forEach((name, report) -> members.add(new MemberDigest(name, report)));
-    return new GroupDigests(group, judgeReports(reports.values()), marker.index(), members);
+    return new GroupDigests(group, compareReports(reports.values()), marker.index(), members);
   }
 
-  private DigestReport placeMarker(GroupView view) {
+  private DigestReport appendMarker(GroupView view) {
     return view.findLeader()
         .map(leader -> requestDigest(leader.observation(), null))
         .orElse(DigestReport.ofUnavailable(LogIndex.ZERO, "the group has no leader"));
@@ -93,7 +93,7 @@ public final class StateVerifier {
     return client.getGateway().requestDigest(target.name(), target.address(), index);
   }
 
-  private static Verdict judgeReports(Collection<DigestReport> reports) {
+  private static Verdict compareReports(Collection<DigestReport> reports) {
     List<String> digests =
         reports.stream()
             .filter(report -> report.state() == State.COMPUTED)

@@ -180,12 +180,15 @@ public final class Campaign {
     Comparator<Seat> order =
         Comparator.comparingInt(context::countLeadersAt)
             .thenComparingInt(seat -> context.getRank(membership, seat));
-    int rivalCount =
-        membership.countSeats(seat -> isRival(seat) && order.compare(seat, ownSeat) < 0);
-    return (rivalCount + (isWarm.getAsBoolean() ? 0 : 2)) * context.timing.heartbeatInterval() / 8;
+    int earlierCandidateCount =
+        membership.countSeats(
+            seat -> isPossibleCandidate(seat) && order.compare(seat, ownSeat) < 0);
+    return (earlierCandidateCount + (isWarm.getAsBoolean() ? 0 : 2))
+        * context.timing.heartbeatInterval()
+        / 8;
   }
 
-  private boolean isRival(Seat seat) {
+  private boolean isPossibleCandidate(Seat seat) {
     return seat.isVoter()
         && !seat.isWitness()
         && context.peers.getConnectedPeers().stream()

@@ -11,7 +11,8 @@ import java.util.Deque;
 
 /**
  * Delays commits while a follower outside the quickest quorum lags by more than {@code
- * maxLagByteCount}. The host bounds its uncommitted proposals, so that slows its clients.
+ * maxLagByteCount}, or a learner catches up. The host bounds its uncommitted proposals, so that
+ * slows its clients.
  *
  * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
  * ever delayed. Ranges always commit at the minimum rate of {@link LagCredit}, so a lighter load

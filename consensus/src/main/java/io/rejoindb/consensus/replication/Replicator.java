@@ -109,8 +109,7 @@ public final class Replicator {
           progress.requestMessage();
         }
       }
-      // Even a follower that trails by a fraction of a second may need more than a small store
-      // retains.
+      // A small store retains less log than even a caught-up follower may lack.
       retainLog(
           followers.getAll().stream()
               .filter(progress -> !progress.isWitness())

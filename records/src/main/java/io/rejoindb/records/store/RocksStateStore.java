@@ -238,8 +238,7 @@ public final class RocksStateStore implements StateStore {
   public void requestFlush() throws IOException {
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-      // Requests repeat until the flush ends. Each would take a memtable, and the last stop all
-      // writes.
+      // Requests repeat until the flush ends. Each would seal a memtable, until writes stop.
       if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
         database.flush(flushOptions);
       }

@@ -33,19 +33,22 @@ final class BalancePolicy {
   private static final int CONTENDED_WEIGHT = 3;
 
   /** A period in which no member of the group has been elected or has rejoined. */
-  record Tenure(Term term, LogIndex membershipIndex) {}
+  record StablePeriod(Term term, LogIndex membershipIndex) {}
 
   /** What a serving leader knows about its group; {@code candidates} are able to take over. */
   record LeaderState(
-      Tenure tenure, List<MemberAddress> candidates, boolean isShortOfCpu, boolean isContended) {}
+      StablePeriod period,
+      List<MemberAddress> candidates,
+      boolean isShortOfCpu,
+      boolean isContended) {}
 
   private final GroupId group;
   private final MemberAddress self;
   private final long settlingNanos;
   private final RandomGenerator random;
 
-  /** The tenure at the previous check, or null if the leader was not misplaced then. */
-  private @Nullable Tenure misplacedTenure;
+  /** The period at the previous check, or null if the leader was not misplaced then. */
+  private @Nullable StablePeriod misplacedPeriod;
 
   private long waitStartNanos;
   private int attemptCount;
@@ -73,11 +76,11 @@ final class BalancePolicy {
     int weight = state.isContended() ? CONTENDED_WEIGHT : 1;
     int difference = weight * spread.countLeaders(self) - spread.countLeaders(leastLoaded);
     if (difference < 2 || leastLoaded.equals(self)) {
-      misplacedTenure = null;
+      misplacedPeriod = null;
       return Optional.empty();
     }
-    if (!state.tenure().equals(misplacedTenure)) {
-      misplacedTenure = state.tenure();
+    if (!state.period().equals(misplacedPeriod)) {
+      misplacedPeriod = state.period();
       waitStartNanos = nowNanos;
       attemptCount = 0;
     }

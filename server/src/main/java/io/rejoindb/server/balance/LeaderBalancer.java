@@ -38,16 +38,21 @@ public final class LeaderBalancer {
     node.getEventLoop()
         .schedule(
             () ->
-                node.callCore(topology.getOwnGroup(), this::transferIfUnbalanced)
+                node.callCore(topology.getOwnGroup(), this::runCheck)
                     .whenComplete((_, _) -> start()),
             policy.drawCheckInterval(),
             TimeUnit.NANOSECONDS);
   }
 
-  private boolean transferIfUnbalanced(Replica replica) {
+  /** Runs on followers too, whose elections and reports depend on the machine's load. */
+  private boolean runCheck(Replica replica) {
     boolean isContended = stealMonitor.checkContention(System.nanoTime());
     replica.setMachineContended(isContended);
     replica.setLeaderCounter(topology::countLeadersAt);
+    return transferIfUnbalanced(replica, isContended);
+  }
+
+  private boolean transferIfUnbalanced(Replica replica, boolean isContended) {
     ReplicaStatus status = replica.getStatus();
     MembershipEntry membership = status.membership();
     if (!status.serving() || membership == null) {
@@ -55,7 +60,7 @@ public final class LeaderBalancer {
     }
     var state =
         new BalancePolicy.LeaderState(
-            new BalancePolicy.Tenure(status.report().term(), membership.index()),
+            new BalancePolicy.StablePeriod(status.report().term(), membership.index()),
             listCandidates(replica, status, membership),
             replica.isShortOfCpu(),
             isContended);

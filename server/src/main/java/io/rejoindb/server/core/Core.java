@@ -17,7 +17,7 @@ import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.CoreEndpoint;
-import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.volume.CoreExecutor;
 import java.util.List;
 import java.util.Objects;
@@ -35,14 +35,14 @@ public final class Core implements CoreExecutor {
   private final CoreDriver driver;
   private final PendingRequests pendingRequests = new PendingRequests();
   private @Nullable CoreEndpoint endpoint;
-  private GroupView view;
+  private CoreView view;
 
   Core(CoreHost host, ReplicaIdentity identity, CoreObserver observer) {
     this.host = host;
     this.identity = identity;
     this.observer = observer;
     this.driver = new CoreDriver(host.getEventLoop(), this::flushEndpoint, this::handleFailure);
-    this.view = GroupView.createEmpty(identity.group());
+    this.view = CoreView.createEmpty(identity.group());
   }
 
   ReplicaIdentity getIdentity() {
@@ -151,9 +151,9 @@ public final class Core implements CoreExecutor {
   }
 
   private void updateView(@Nullable ServingSession session, @Nullable LeaderHint leader) {
-    GroupView previous = view;
+    CoreView previous = view;
     view =
-        new GroupView(
+        new CoreView(
             identity.group(), session, leader, endpoint == null ? null : endpoint.getMembership());
     observer.onViewChanged(previous, view);
     host.publishView(this, view);

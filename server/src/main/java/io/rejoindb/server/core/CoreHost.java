@@ -14,8 +14,8 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.server.network.ConsensusNetwork;
 import io.rejoindb.server.node.CoreUnavailableException;
+import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.EventLog;
-import io.rejoindb.server.node.GroupView;
 import io.rejoindb.server.transport.ProcessInfo;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,8 +44,8 @@ public final class CoreHost {
   /** The running cores under this process's own name, that is, all but a donor. */
   private final Map<GroupId, Core> memberCores = new HashMap<>();
 
-  private final Map<GroupId, GroupView> views = new ConcurrentHashMap<>();
-  private final List<Consumer<GroupView>> viewListeners = new CopyOnWriteArrayList<>();
+  private final Map<GroupId, CoreView> views = new ConcurrentHashMap<>();
+  private final List<Consumer<CoreView>> viewListeners = new CopyOnWriteArrayList<>();
 
   /**
    * Creates a host without cores.
@@ -108,11 +108,11 @@ public final class CoreHost {
     return result;
   }
 
-  public GroupView getView(GroupId group) {
-    return views.computeIfAbsent(group, GroupView::createEmpty);
+  public CoreView getView(GroupId group) {
+    return views.computeIfAbsent(group, CoreView::createEmpty);
   }
 
-  public void addViewListener(Consumer<GroupView> listener) {
+  public void addViewListener(Consumer<CoreView> listener) {
     viewListeners.add(listener);
   }
 
@@ -161,7 +161,7 @@ public final class CoreHost {
     memberCores.remove(core.getIdentity().group(), core);
   }
 
-  void publishView(Core core, GroupView view) {
+  void publishView(Core core, CoreView view) {
     if (core.getIdentity().volumeUse() != VolumeUse.DONOR) {
       views.put(view.group(), view);
       viewListeners.forEach(listener -> listener.accept(view));

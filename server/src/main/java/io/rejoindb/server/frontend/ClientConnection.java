@@ -137,11 +137,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /**
-   * Closes the connection if it has sent all replies and has been silent for {@code quietNanos}.
-   */
-  void closeIfQuiet(long quietNanos) {
-    if (writer.isIdle() && System.nanoTime() - lastProgressNanos >= quietNanos) {
+  /** Closes the connection if it has sent all replies and has been silent for {@code idleNanos}. */
+  void closeIfIdleFor(long idleNanos) {
+    if (writer.isIdle() && System.nanoTime() - lastProgressNanos >= idleNanos) {
       channel.close();
     }
   }

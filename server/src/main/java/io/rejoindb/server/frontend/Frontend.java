@@ -34,7 +34,7 @@ public final class Frontend {
    * While draining, a connection stays open until it has been silent for this long. The port stays
    * open for as long after leading, because other groups redirect here until gossip reaches them.
    */
-  private static final long DRAIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long DRAIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final FrontendContext context;
   private final ConnectionLoops loops;
@@ -46,7 +46,7 @@ public final class Frontend {
   private long lastConnectionId;
 
   private volatile boolean isServing;
-  private volatile long servingEndNanos = System.nanoTime() - DRAIN_QUIET_NANOS;
+  private volatile long servingEndNanos = System.nanoTime() - DRAIN_IDLE_NANOS;
 
   Frontend(
       FrontendOptions options,
@@ -200,7 +200,7 @@ public final class Frontend {
 
   private void continueDrain(long deadlineNanos, CompletableFuture<Boolean> drained) {
     boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
-    boolean mayGetRedirections = System.nanoTime() - servingEndNanos < DRAIN_QUIET_NANOS;
+    boolean mayGetRedirections = System.nanoTime() - servingEndNanos < DRAIN_IDLE_NANOS;
     boolean isDrained = loops.getConnectionCount() == 0 && (isOverdue || !mayGetRedirections);
     if (listener != null && (isOverdue || isDrained)) {
       listener.close();
@@ -211,7 +211,7 @@ public final class Frontend {
       return;
     }
     if (!isOverdue) {
-      loops.executeForEach(connection -> connection.closeIfQuiet(DRAIN_QUIET_NANOS));
+      loops.executeForEach(connection -> connection.closeIfIdleFor(DRAIN_IDLE_NANOS));
     } else {
       loops.executeForEach(ClientConnection::closeWithErrors);
     }

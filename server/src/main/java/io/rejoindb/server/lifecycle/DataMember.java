@@ -27,7 +27,7 @@ import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.Gossip;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
-import io.rejoindb.server.node.GroupView;
+import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
@@ -181,13 +181,13 @@ final class DataMember implements Member {
   public void drainClients(Duration timeout) {
     if (!drained) {
       drained = true;
-      awaitQuietly(frontend.drain(timeout), timeout.multipliedBy(2));
-      awaitQuietly(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
+      awaitIgnoringFailure(frontend.drain(timeout), timeout.multipliedBy(2));
+      awaitIgnoringFailure(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
     }
   }
 
   /** Waits for a step of the shutdown, which goes on even if that step fails. */
-  private static void awaitQuietly(CompletableFuture<?> step, Duration timeout) {
+  private static void awaitIgnoringFailure(CompletableFuture<?> step, Duration timeout) {
     step.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).handle((_, _) -> true).join();
   }
 
@@ -248,7 +248,7 @@ final class DataMember implements Member {
 
   private final class Observer implements CoreObserver {
     @Override
-    public void onViewChanged(GroupView previous, GroupView current) {
+    public void onViewChanged(CoreView previous, CoreView current) {
       ServingSession session = current.session();
       if (!Objects.equals(previous.session(), session)) {
         if (session == null) {

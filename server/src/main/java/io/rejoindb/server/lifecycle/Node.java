@@ -15,8 +15,8 @@ import io.rejoindb.records.RecordService;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.core.CoreHost;
 import io.rejoindb.server.network.ConsensusNetwork;
+import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.EventLog;
-import io.rejoindb.server.node.GroupView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
@@ -241,12 +241,12 @@ final class Node implements NodeHandle {
   }
 
   @Override
-  public GroupView getView(GroupId group) {
+  public CoreView getView(GroupId group) {
     return coreHost.getView(group);
   }
 
   @Override
-  public void addViewListener(Consumer<GroupView> listener) {
+  public void addViewListener(Consumer<CoreView> listener) {
     coreHost.addViewListener(listener);
   }
 

@@ -47,13 +47,13 @@ public interface NodeHandle {
   List<GroupId> getGroups();
 
   /** Returns the latest view of one of {@link #getGroups}. It costs one volatile read. */
-  GroupView getView(GroupId group);
+  CoreView getView(GroupId group);
 
   /**
    * Runs {@code listener} on the event loop after each change of a view. When a view starts or
    * stops serving, the record service has already been told.
    */
-  void addViewListener(Consumer<GroupView> listener);
+  void addViewListener(Consumer<CoreView> listener);
 
   /**
    * Runs {@code action} on the event loop, as an event of the core of {@code group}, for example

@@ -36,7 +36,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final AtomicInteger pendingApplyCount = new AtomicInteger();
   private final MergingWorker writer;
   private final MergingWorker applier;
-  private final ImageFetcher fetcher;
+  private final ImageDownloader downloader;
   private final ImageServer imageServer;
 
   /** Odd while an image is being installed. Written on the core's thread only. */
@@ -60,7 +60,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.listener = listener;
     this.supervisor = new StorageSupervisor(coreExecutor, listener);
     this.reportedBase = volume.getLogSummary().base();
-    this.fetcher = new ImageFetcher(volume, supervisor, imageConnector);
+    this.downloader = new ImageDownloader(volume, supervisor, imageConnector);
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
     this.writer =
         new MergingWorker(
@@ -86,7 +86,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   /** Returns the progress of the image that is being fetched, or null. Thread-safe. */
   public @Nullable TransferProgress getTransferProgress() {
-    return fetcher.getProgress();
+    return downloader.getProgress();
   }
 
   @Override
@@ -128,14 +128,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   @Override
   public void fetchImage(Peer source, boolean includeLog, Consumer<FetchResult> onFetched) {
-    fetcher.fetchImage(source, includeLog, onFetched);
+    downloader.fetchImage(source, includeLog, onFetched);
     // A former leader may still hold the log that it kept for its peers.
     scheduleMaintenance();
   }
 
   @Override
   public void discardImage() {
-    fetcher.discardImage();
+    downloader.discardImage();
   }
 
   @Override
@@ -153,7 +153,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   public void installImage(Runnable onDurable) {
     installPhase.incrementAndGet();
     CompletableFuture<Void> installed = supervisor.createCompletion();
-    fetcher.suspendUntil(installed);
+    downloader.suspendUntil(installed);
     // It runs on the applier, after the earlier applies, while the writer waits in its own order.
     Task install =
         new Task.Action(
@@ -201,7 +201,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     supervisor.stop();
     writer.close();
     applier.close();
-    fetcher.close();
+    downloader.close();
     imageServer.close();
     reader.close();
     maintainer.close();
@@ -250,7 +250,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
       reportedBase = base;
       listener.onLogCompacted(base);
       if (volume.getLogSummary().hasStore()) {
-        fetcher.discardAbandonedImage();
+        downloader.discardAbandonedImage();
       }
     }
   }

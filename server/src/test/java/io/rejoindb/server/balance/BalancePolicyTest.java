@@ -113,8 +113,8 @@ class BalancePolicyTest {
   }
 
   private Optional<MemberAddress> runCheck(LeaderSpread spread, long membershipIndex, int second) {
-    var tenure = new BalancePolicy.Tenure(Term.ZERO, new LogIndex(membershipIndex));
-    var state = new BalancePolicy.LeaderState(tenure, List.of(CANDIDATE), false, isContended);
+    var period = new BalancePolicy.StablePeriod(Term.ZERO, new LogIndex(membershipIndex));
+    var state = new BalancePolicy.LeaderState(period, List.of(CANDIDATE), false, isContended);
     return policy.chooseTarget(state, spread, Duration.ofSeconds(second).toNanos());
   }
 

@@ -105,9 +105,9 @@ final class BalanceSimulation {
   }
 
   private void runCheck(GroupView view, BalancePolicy policy) {
-    var tenure = new BalancePolicy.Tenure(view.term(), LogIndex.ZERO);
+    var period = new BalancePolicy.StablePeriod(view.term(), LogIndex.ZERO);
     var state =
-        new BalancePolicy.LeaderState(tenure, listRunningMembers(view), isShortOfCpu, false);
+        new BalancePolicy.LeaderState(period, listRunningMembers(view), isShortOfCpu, false);
     var target = policy.chooseTarget(state, new LeaderSpread(LAYOUT, gossipedViews), nowNanos);
     attemptCount += target.isPresent() ? 1 : 0;
     if (target.isEmpty()) {

@@ -17,10 +17,10 @@ import java.util.Set;
  *
  * @param weightedKinds each enabled kind, as often as its weight
  * @param triggers the decisions of a core that faults are aimed at
- * @param faultCount how many faults strike at random times; as many again may be aimed
+ * @param faultCount how many faults are injected at random times; as many again may be aimed
  * @param waitForLeaderProbability the chance that a timed fault first lets the group recover
  * @param maxDuration the longest downtime, pause or partition, apart from long outages
- * @param strikesDuringInit whether faults begin before the group exists
+ * @param startsDuringInit whether faults begin before the group exists
  */
 public record FaultMix(
     List<FaultKind> weightedKinds,
@@ -32,7 +32,7 @@ public record FaultMix(
     long maxDuration,
     DamagePolicy damagePolicy,
     LinkQuality linkQuality,
-    boolean strikesDuringInit) {
+    boolean startsDuringInit) {
   /** How much damage the scheduler may do. */
   public enum DamagePolicy {
     /** A minority of the data members, with the witnesses counted among them. */

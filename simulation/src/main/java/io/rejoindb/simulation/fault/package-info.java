@@ -1,2 +1,2 @@
-/** The faults of a seeded run: which are enabled, when they strike and what they do. */
+/** The faults of a seeded run: which are enabled, when they occur and what they do. */
 package io.rejoindb.simulation.fault;

@@ -82,7 +82,7 @@ final class CoreLauncher {
       return;
     }
     volume.setOwner(process.getMember());
-    if (access.foundCorruption()) {
+    if (access.hasFoundCorruption()) {
       environment.counters().increment(RarePath.CORRUPT_DATA_SET_ASIDE);
     }
     startOwnCore(VolumeUse.OWN, access);

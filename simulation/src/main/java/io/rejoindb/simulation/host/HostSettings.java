@@ -30,7 +30,7 @@ public record HostSettings(
   /** How often a process tries again to lock its volume, or to write to a full disk. */
   static final long RETRY_INTERVAL = 100 * MILLISECOND;
 
-  /** Returns options with tiny segments, so that a few dozen entries lead to compaction. */
+  /** Returns options with small segments, so that a few dozen entries lead to compaction. */
   public static StorageOptions createStorageOptions(int retainedBytes) {
     LogOptions log = new LogOptions(512, 4_096, 8_192, 4_096);
     return new StorageOptions(

@@ -41,7 +41,7 @@ sealed interface VolumeAccess {
     return LogSummary.EMPTY;
   }
 
-  default boolean foundCorruption() {
+  default boolean hasFoundCorruption() {
     return false;
   }
 
@@ -65,7 +65,7 @@ sealed interface VolumeAccess {
     }
 
     @Override
-    public boolean foundCorruption() {
+    public boolean hasFoundCorruption() {
       return volume.getCorruptionFoundAtOpen() != null;
     }
 
@@ -87,7 +87,7 @@ sealed interface VolumeAccess {
     }
 
     @Override
-    public boolean foundCorruption() {
+    public boolean hasFoundCorruption() {
       return volume.getCorruptionFoundAtOpen() != null;
     }
 

@@ -7,24 +7,24 @@ import io.rejoindb.simulation.kernel.SeededRandom;
 /**
  * What happens to a message on a link that is not cut. Delays are in nanoseconds.
  *
- * @param stragglerProbability the share of messages that take up to {@code maxStragglerDelay}
+ * @param extraDelayProbability the share of messages that take up to {@code maxExtraDelay}
  */
 public record LinkQuality(
     long maxDelay,
     double lossProbability,
     double duplicationProbability,
-    double stragglerProbability,
-    long maxStragglerDelay) {
+    double extraDelayProbability,
+    long maxExtraDelay) {
   public static final LinkQuality RELIABLE = new LinkQuality(MILLISECOND, 0, 0, 0, 0);
 
   boolean reorders() {
-    return stragglerProbability > 0;
+    return extraDelayProbability > 0;
   }
 
   long drawDelay(SeededRandom random) {
     long delay = random.nextLong(maxDelay / 4, maxDelay);
-    return random.drawChance(stragglerProbability)
-        ? delay + random.nextLong(maxStragglerDelay)
+    return random.drawChance(extraDelayProbability)
+        ? delay + random.nextLong(maxExtraDelay)
         : delay;
   }
 }

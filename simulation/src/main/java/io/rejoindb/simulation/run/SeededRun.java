@@ -57,7 +57,7 @@ public final class SeededRun {
         .addObserver(
             new Workload(group.cluster(), plan.requestInterval(), plan.maxPaddingByteCount()));
     group.scheduler().startAll();
-    boolean faultyInit = plan.faults().strikesDuringInit();
+    boolean faultyInit = plan.faults().startsDuringInit();
     InitCommand init = new InitCommand(environment, group.scheduler(), faultyInit ? 0.05 : 0);
     init.start();
     if (!faultyInit) {

@@ -22,8 +22,7 @@ final class SmallDiskScenarios {
 
   /**
    * The power cut takes the stores of C and D back to before the end of E's log. They apply nothing
-   * until the recovery commits, which needs the voter E, so E must accept a store older than its
-   * log.
+   * until the recovery commits, which needs the voter E to accept one of those stores.
    */
   static void recoverWithOlderStores(Script script) {
     script.suspendFlushes("CD");

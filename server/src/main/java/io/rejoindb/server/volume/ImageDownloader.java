@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Fetches and stages images on one background thread. The core's thread calls it. */
-final class ImageFetcher implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ImageFetcher.class);
+final class ImageDownloader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ImageDownloader.class);
   private static final int CONNECT_ATTEMPT_COUNT = 5;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAX_RESUME_WAIT = Duration.ofSeconds(30);
@@ -45,7 +45,7 @@ final class ImageFetcher implements AutoCloseable {
    */
   private boolean mayHaveAbandonedImage = true;
 
-  ImageFetcher(Volume volume, StorageSupervisor supervisor, ImageConnector connector) {
+  ImageDownloader(Volume volume, StorageSupervisor supervisor, ImageConnector connector) {
     this.volume = volume;
     this.supervisor = supervisor;
     this.connector = connector;

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param leader the serving leader, which may be this process; null if none is known
  * @param membership the latest membership in the log
  */
-public record GroupView(
+public record CoreView(
     GroupId group,
     @Nullable ServingSession session,
     @Nullable LeaderHint leader,
     @Nullable Membership membership) {
 
   /** Returns the view of a group that has no core, or whose core knows nothing yet. */
-  public static GroupView createEmpty(GroupId group) {
-    return new GroupView(group, null, null, null);
+  public static CoreView createEmpty(GroupId group) {
+    return new CoreView(group, null, null, null);
   }
 
   public boolean isServing() {
