@@ -56,7 +56,7 @@ class MutationTest {
   @CsvSource({
     "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat), ''",
     "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size(), ''",
-    "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, staggerRetry();, ''",
+    "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, retries.staggerRetry();, ''",
     "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
   })
