@@ -59,6 +59,7 @@ class MutationTest {
     "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, retries.staggerRetry();, ''",
     "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
+    "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
   })
   void groupStaysDownWithoutRefinement(
       String scenario, String className, String original, String replacement) throws Exception {
