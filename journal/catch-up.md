@@ -84,4 +84,4 @@ Opening the volume took 220 to 250 ms, against about 130 ms for 10 MB on a busie
 scan of the newest log segment and of the spare after it took more than half, and reading the unflushed log a fifth;
 RocksDB was a small part. Both scans are bounded whatever the store's size: by the segment size, and by the 512 MiB at
 which a flush is requested. Two attempts on an idle machine's disk were cut off after 200 and 330 s, without output:
-the bulk load alone takes three minutes on tmpfs, and the read-back more.
+the bulk load alone takes three minutes on tmpfs, and the read-back more. [restart-time.md](restart-time.md) continues from here.
