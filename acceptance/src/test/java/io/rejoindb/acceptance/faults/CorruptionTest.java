@@ -10,6 +10,7 @@ import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
@@ -20,6 +21,7 @@ import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Treatment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,9 @@ class CorruptionTest {
 
   /** Large enough for RocksDB's blob files. */
   private static final BulkRecords LARGE_RECORDS = new BulkRecords(16, 256 << 10);
+
+  /** The last eight bytes of a complete RocksDB table, read as a big-endian number. */
+  private static final long TABLE_MAGIC_NUMBER = Long.reverseBytes(0x88e241b785f4cff7L);
 
   /** Makes the leader read the damaged data. */
   private interface DamagedRead {
@@ -231,7 +236,7 @@ class CorruptionTest {
     String prefix = new String(value, 0, 16, StandardCharsets.ISO_8859_1);
     ServerProcess process = cluster.getProcess(target);
     int fileCount = 0;
-    process.pause();
+    pauseBetweenCompactions(process);
     for (Path file : Directories.listTree(volume)) {
       int offset =
           file.toString().endsWith(suffix)
@@ -244,6 +249,32 @@ class CorruptionTest {
     }
     process.resume();
     assertThat(fileCount).as("%s files that hold the value", suffix).isPositive();
+  }
+
+  /** A compaction that has already read a value would replace the damaged file by an intact one. */
+  private void pauseBetweenCompactions(ServerProcess process) throws Exception {
+    Poller poller = new Poller(TIMEOUT, _ -> {});
+    process.pause();
+    while (hasIncompleteTable()) {
+      process.resume();
+      poller.waitFor("the end of a flush or compaction of " + process);
+      process.pause();
+    }
+  }
+
+  private boolean hasIncompleteTable() throws IOException {
+    for (Path file : Directories.listTree(volume)) {
+      if (file.toString().endsWith(".sst") && !endsWithMagicNumber(file)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean endsWithMagicNumber(Path table) throws IOException {
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(table));
+    return contents.limit() >= Long.BYTES
+        && contents.getLong(contents.limit() - Long.BYTES) == TABLE_MAGIC_NUMBER;
   }
 
   private static void flipBit(Path file, long offset) throws IOException {
