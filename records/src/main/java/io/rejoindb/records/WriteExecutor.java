@@ -41,6 +41,12 @@ final class WriteExecutor {
   /** Expired keys are deleted this long after the first one is due, to share a log entry. */
   private static final long EXPIRY_DELAY_MILLIS = 50;
 
+  /**
+   * The resolution of an entry's time. A job that arrives any later, as during a pause of the
+   * executor, waits for the next entry; otherwise a time to live would start before its request.
+   */
+  private static final long MAX_ARRIVAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final ServingSession session;
   private final ServingPort port;
   private final RocksStateStore store;
@@ -64,7 +70,7 @@ final class WriteExecutor {
 
   private @Nullable Proposal openProposal;
   private int unappliedChunkCount;
-  private long lastEntryMillis = getMonotonicMillis();
+  private long lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
 
   WriteExecutor(
       ServingSession session,
@@ -165,10 +171,11 @@ final class WriteExecutor {
   private void proposeEntry(KeyspaceWriter keyspace, boolean isExpiryDue) {
     Proposal proposal = new Proposal(this::onCommit, this::stop);
     openProposal = proposal;
-    long nowMillis = getMonotonicMillis();
+    long nowNanos = System.nanoTime();
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
     keyspace.beginEntry(options.clock().millis(), nowMillis - lastEntryMillis);
     lastEntryMillis = nowMillis;
-    boolean isFull = executeJobs(keyspace, proposal);
+    boolean isFull = executeJobs(keyspace, proposal, nowNanos);
     // With a backlog of small requests, entries are slow to commit and the limit would starve it.
     if (canStageChunk() || (isFull && !deferredWrites.isEmpty())) {
       stageChunk(keyspace, proposal);
@@ -185,13 +192,13 @@ final class WriteExecutor {
     }
   }
 
-  /** Runs queued requests until there are none, and returns true if the entry filled up first. */
-  private boolean executeJobs(KeyspaceWriter keyspace, Proposal proposal) {
+  /** Runs the jobs that arrived by {@code entryNanos}, and returns whether the entry filled up. */
+  private boolean executeJobs(KeyspaceWriter keyspace, Proposal proposal, long entryNanos) {
     // A request's own size and what it reads count too, so that every entry is bounded in time.
     long workBytes = 0;
     while (workBytes < MAX_WORK_BYTES_PER_ENTRY) {
       WriteJob job = peekNextJob();
-      if (job == null) {
+      if (job == null || job.submitNanos() - entryNanos > MAX_ARRIVAL_DELAY_NANOS) {
         return false;
       }
       List<Request> requests = job.requests();
@@ -268,9 +275,5 @@ final class WriteExecutor {
     deferredWrites.refuseAllJobs();
     startedJobs.forEach(job -> job.refuse(WriteResult.NOT_LEADER));
     queue.close();
-  }
-
-  private static long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -4,6 +4,8 @@ import static io.rejoindb.records.TestReplica.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,32 @@ class ExpiryTest extends ServingFixture {
     failOver();
     assertThat(TestConnection.formatAll(read)).containsExactly("NOT_LEADER");
     assertThat(client.call("TTL a")).isEqualTo("1000");
+  }
+
+  @Test
+  void timeToLiveStartsAfterTheArrivalOfARequestWhileTheExecutorIsPaused() {
+    int pauseCount = 4;
+    List<Long> arrivalTimes = new CopyOnWriteArrayList<>();
+    leader.afterClockRead =
+        () -> {
+          if (Thread.currentThread().getName().equals("write-executor")
+              && arrivalTimes.size() < pauseCount) {
+            long startNanos = System.nanoTime();
+            waitUntil(() -> System.nanoTime() - startNanos > Duration.ofMillis(5).toNanos());
+            long arrivalTime = leader.timeMillis.addAndGet(5);
+            client.send("SET k" + arrivalTimes.size() + " v PX 1000");
+            client.waitForSubmission();
+            arrivalTimes.add(arrivalTime);
+          }
+        };
+    while (arrivalTimes.size() < pauseCount) {
+      client.call("SET a 1");
+    }
+
+    for (int index = 0; index < pauseCount; index++) {
+      assertThat(Long.parseLong(client.call("PEXPIRETIME k" + index)))
+          .isGreaterThanOrEqualTo(arrivalTimes.get(index) + 1000);
+    }
   }
 
   @Test

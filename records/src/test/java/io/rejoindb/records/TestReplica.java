@@ -46,6 +46,9 @@ final class TestReplica implements ServingPort, AutoCloseable {
   /** The wall clock. It stands still unless a test sets it. */
   final AtomicLong timeMillis = new AtomicLong(1_800_000_000_000L);
 
+  /** Runs on the thread that has read the wall clock, before that thread uses the result. */
+  volatile Runnable afterClockRead = () -> {};
+
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   final RecordService service;
   final LocalDisk disk;
@@ -74,7 +77,12 @@ final class TestReplica implements ServingPort, AutoCloseable {
       throws IOException {
     Files.createDirectories(directory.resolve(STORE_DIRECTORY));
     disk = LocalDisk.lock(directory);
-    InstantSource clock = () -> Instant.ofEpochMilli(timeMillis.get());
+    InstantSource clock =
+        () -> {
+          Instant time = Instant.ofEpochMilli(timeMillis.get());
+          afterClockRead.run();
+          return time;
+        };
     service =
         new RecordService(
             new RecordOptions(8 << 20, 1 << 20, maxQueuedBytes, maxQueueDelay, tokenPolicy, clock),
