@@ -7,7 +7,7 @@
 . "$(dirname "$0")/loopback-site.sh"
 
 group_count=${2:?expected OUTPUT_DIRECTORY GROUP_COUNT}
-readonly THREADS_PER_GROUP=115 MIB_PER_GROUP=320 USAGE_SECONDS=30 SETTLE_SECONDS=30
+readonly THREADS_PER_GROUP=130 MIB_PER_GROUP=290 USAGE_SECONDS=30 SETTLE_SECONDS=30
 server_java_options="-XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:ActiveProcessorCount=2
   -XX:-AOTReplayTraining -XX:TrimNativeHeapInterval=0 -XX:NewSize=8m -Xms16m -Xmx128m $server_java_options"
 

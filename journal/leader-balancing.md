@@ -74,6 +74,16 @@ known. The price is slower balancing while a zone stays down. `BalancePolicyTest
 "Uneven" means that a machine kept two leaders, because all their followers' machines had one. A minimum-cost flow would find
 the chain of moves. It was not built: every leader would solve it, and a chain that is half done can make things worse.
 
+Real processes, `benchmarks/leader-spread.sh` on 4 vCPUs, old and new alternately; moves in three runs:
+
+| Build | First start | Zone returns | Rolling restart | Cold restart |
+| --- | --- | --- | --- | --- |
+| Greedy, old placement | 8, 4, 6 | 4, 6, 7 | 7, 7, 5 | 2, 5, 4; twice still uneven 25 s after all were healthy |
+| Plan, new placement | 3, 4, 5 | 4, 4, 6 | 4, 5, 6 | 0, 0, 0 |
+
+The last column is the placement's gain alone; the others mix both changes. After `init` of 50 and 200 groups on 12
+addresses, the plan made 20 and 47 moves. The counts at the time when all groups were healthy needed 20 and 43.
+
 ## Starting even
 
 - **Recovery** must choose a most up-to-date log, and only ties go by rank. So an idle site restarts with the placement's
