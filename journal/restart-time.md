@@ -42,7 +42,10 @@ Milliseconds from exec to `PROVEN`:
 | | Less reading | 574, 605, 449 | 607, 586, 437 |
 | | And overlapped | 515, 568, 480 | 537, 637, 475 |
 
-The start is now mostly CPU time. The `restart` scenario with a group of three, on five vCPUs that about 20 other JVMs
+The `restart` scenario itself took 635 ms on the idle VM, in one run; the old build was not run again. Its three restarts listened
+after about 290 ms, opened the volume in 143 to 185 ms, and joined in 59 to 74 ms.
+
+The start is now mostly CPU time. That scenario with a group of three, on five vCPUs that about 20 other JVMs
 shared, took 2,678 ms with the new build.
 
 ## A crash on the way
