@@ -1,4 +1,4 @@
-# 2,000 replicas on 600 machines
+# 2,000 replicas on separate machines
 
 ## Problem
 
@@ -49,9 +49,24 @@ group that was silent for 100 ms got five new connections, and after 200 ms four
 one tunnel. Needless probes now lengthen the delay for all groups, and slot maps are reloaded less often. The storm was
 not reproduced afterwards, so the gain is not measured.
 
-## The run
+## The first run
 
-[docs/scale.md](../docs/scale.md) has the figures. Starting 643 machines took 6.5 of the 35 minutes that the budget allowed.
+Commit 15366d4 ran on 585 VMs with 2 vCPUs and 15 with 4, with 600 MiB in 397 groups, 7.5 GB in two and 20 GB in one: 3.0 to 3.3 TB.
+A round trip took 2.0 ms and a sync 0.6 ms; the floor's p99 was 19 ms idle and 26 ms under load. The processes used 380 cores, and 757
+with the tunnels. Starting 643 machines took 6.5 of the 35 minutes that the budget allowed.
+
+| Event | Measured |
+| --- | --- |
+| Steady | Write p99 1.2 s with 40 generators, and 281 ms with 140 |
+| Twice the load, 40 generators | p50 506 ms; 7% failed |
+| Rolling restart | 2,002 of 2,008 processes in 276 s; worst group's p99 6.7 s; longest stall 11.6 s; 641 requests failed |
+| Power loss | Groups recovered in 15 s, and clients in 34 s; 24 groups used three or four terms; 18 machines had three or four leaders |
+| Ordered start, with a second power loss after 26 recoveries | 399 groups within 31 s; group 0 was down for 285 s |
+| A zone cut off, twice | Longest stall 7 and 14 s; group 0 stopped |
+| Two replicas copy 20 GB | Write p99 178 ms; they never finished |
+
+The only violations in 276 million operations were 3,188 `unreadable_key`, in a read-back while group 0 was down. Those keys were not read
+again, and group 0's bulk data only by half.
 
 - **Too few generators.** At a tenth of the size four had been enough, so the run had forty. But each now talked to 600
   machines with no batching, and also asked for up to 3,200 watermarks a second. All groups had the same median, 47 ms, which
@@ -67,9 +82,25 @@ not reproduced afterwards, so the gain is not measured.
 - **Witnesses were placed like one replica,** but one used 0.3 cores and more for its traffic. They now count as four.
 - **Commands reached the machines 40 s late** once, after the time at which the late addresses were due.
 
+## The second run
+
+[docs/scale.md](../docs/scale.md) has the figures. In between came [cheaper handovers](site-handovers.md),
+[leaders that avoid steal](contended-machines.md), a [bound on follower lag](follower-lag.md), [catch-up on small disks](small-disks.md)
+and a [new balancer](leader-balancing.md). The machines also had a third core, so the two runs do not separate the code's gain from the machines'.
+
+| Shape within 2,048 vCPUs | Verdict |
+| --- | --- |
+| 200 servers with 8 vCPUs | A rehearsal had a write p99 of 28 ms. But a machine's tunnel is one thread, which was 57% busy with three generators, and there would be room for only 56. |
+| 600 with 3, and generators with 2 | A generator would have been about 70% busy, and its steal would have counted as latency. Not run. |
+| **560 with 3, and 121 generators with 3** | Chosen. One generator's network did not come up. |
+
+- **Steal moved about 1.5 leaders a second,** also in the steady state. That kept all but one leader off machines with more than 15% steal. But the 33
+  groups that moved in those 30 s had a median p99 of 71 ms and up to 459 ms, against 35 and up to 121 ms for the others. A longer
+  observation before a move might be the better trade; it was not tried.
+- **The zone failure is a pause** at a given time, because a partition took seconds to reach all machines.
+- **A power loss took 12 to 19 s to reach all machines,** so the one that was meant to interrupt the ordered start came too late.
+
 ## Left to try
 
-- The same run on four cores per machine, which would separate RejoinDB's tail from the machines'.
-- Why a few groups stall for 10 s in a rolling restart or after a zone fails. The requests that failed had mostly waited on a connection that did not answer.
-- Less CPU per start: ahead-of-time compiled code would remove most of it.
-- With 33 leaders on each of 12 machines, the balancer made about 500 moves in 50 s. With one or two per machine it made 116 after the power loss.
+- More cores on each machine, or a network that costs none, which would separate RejoinDB's tail from the machines'.
+- Less CPU per start and per new leader: ahead-of-time compiled code would remove most of it.
