@@ -41,7 +41,7 @@ spec:
                   app.kubernetes.io/instance: orders-0
       containers:
         - name: rejoindb
-          image: rejoindb:0.1.0-SNAPSHOT
+          image: rejoindb:0.1.0
           args: [replica, --config, /etc/rejoindb/cluster.toml, --name, "$(POD_NAME)", --volume, /volume, --listen, "0.0.0.0:7000"]
           env:
             - name: POD_NAME

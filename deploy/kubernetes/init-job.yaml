@@ -26,7 +26,7 @@ spec:
         fsGroup: 10001
       containers:
         - name: init
-          image: rejoindb:0.1.0-SNAPSHOT
+          image: rejoindb:0.1.0
           command:
             - sh
             - -ec

@@ -29,7 +29,7 @@ spec:
         rejoindb/witness: "true"
       containers:
         - name: rejoindb
-          image: rejoindb:0.1.0-SNAPSHOT
+          image: rejoindb:0.1.0
           args: [witness, --config, /etc/rejoindb/cluster.toml, --name, "$(POD_NAME)", --volume, /volume, --listen, "0.0.0.0:7000"]
           env:
             - name: POD_NAME
