@@ -101,3 +101,10 @@ generator's too:
 A p99 of 6 s is the 37th slowest read. Flushes, other replicas' threads and slow vCPU wake-ups apparently supply that many by
 themselves. None of these variants was adopted: nice 19 would starve the compilers on a saturated machine, and an
 unprivileged process cannot undo it. C2 runs at nice 10 for [another reason](site-handovers.md).
+
+## Afterwards
+
+In the [comparison with etcd](../docs/performance.md#restarts), on another VM and with other changes of the same day, the faulty
+rolling restart's write p99 fell from 10.3–11.9 to 8.2–10.4. The hot one's did not improve: 7.7–8.9 before, 8.3–9.6 after.
+The steady write p99 **rose** from 3.9–5.6 to 5.5–6.3, while etcd's fell from 4.3–5.2 to 3.9–4.2. The alternating runs above
+show no such rise, so its cause is not established. The later C2 is the first suspect, since that benchmark measures 10 s old JVMs.
