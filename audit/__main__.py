@@ -12,12 +12,14 @@ import tempfile
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 
+from . import bulk_faults, faults, small_disk
 from .history import History
 from .report import check_history
 from .run import run_audit
 
 REPOSITORY_ROOT = pathlib.Path(__file__).resolve().parent.parent
 PORTS_PER_RUN = 150
+FAULTS = {fault.__name__: fault for fault in faults.FAULTS + bulk_faults.FAULTS + small_disk.FAULTS}
 
 
 def parse_arguments():
@@ -27,6 +29,14 @@ def parse_arguments():
         "--base-port", type=int, default=23000, help=f"the first of {2 * PORTS_PER_RUN} ports"
     )
     parser.add_argument("--directory", help="where to create the temporary directory")
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=FAULTS,
+        default=list(FAULTS),
+        metavar="NAME",
+        help="default: all of %(choices)s",
+    )
     parser.add_argument("--check", type=pathlib.Path, help="only check this history.json")
     return parser.parse_args()
 
@@ -39,12 +49,21 @@ def check_ports_are_free(base_port):
             sys.exit(f"cannot listen on port {port} ({error.strerror}); choose another --base-port")
 
 
-def record_and_check(launcher, directory, base_port, witness_count, seed):
+def select_faults(names, directory):
+    """Omits, with a message, the faults that need a tmpfs if none can be mounted in `directory`."""
+    selected_faults = [FAULTS[name] for name in names]
+    if small_disk.can_mount_tmpfs(directory):
+        return selected_faults
+    print("skipping the faults with a small disk: this user cannot mount a tmpfs", flush=True)
+    return [fault for fault in selected_faults if fault not in small_disk.FAULTS]
+
+
+def record_and_check(launcher, directory, base_port, witness_count, seed, selected_faults):
     gc.disable()  # The history only grows, and collections would pause every client.
     history = History()
     directory.mkdir()
     try:
-        run_audit(launcher, directory, base_port, witness_count, seed, history)
+        run_audit(launcher, directory, base_port, witness_count, seed, selected_faults, history)
     except Exception:
         return False, ["the run did not complete", traceback.format_exc()]
     finally:
@@ -60,6 +79,7 @@ def run_both_configurations(arguments):
     launcher = (REPOSITORY_ROOT / ".build" / "current").resolve() / "rejoindb"
     root = pathlib.Path(tempfile.mkdtemp(prefix="rejoindb-audit-", dir=arguments.directory))
     print(f"seed {arguments.seed}, directory {root}", flush=True)
+    selected_faults = select_faults(arguments.faults, root)
     with ProcessPoolExecutor(2) as executor:
         futures = {
             name: executor.submit(
@@ -69,6 +89,7 @@ def run_both_configurations(arguments):
                 arguments.base_port + witness_count * PORTS_PER_RUN,
                 witness_count,
                 arguments.seed + witness_count,
+                selected_faults,
             )
             for witness_count, name in enumerate(["without-witness", "with-witness"])
         }

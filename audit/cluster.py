@@ -27,6 +27,7 @@ class Cluster:
         self.launcher = launcher
         self.directory = directory
         self.processes = {}
+        self.log_paths = {}
         self._started_processes = []
         self._config_path = directory / "cluster.toml"
         lines = (directory / "addresses").read_text().splitlines()
@@ -67,6 +68,7 @@ class Cluster:
             command += ["--volume", self.volumes[name]]
             with open(log_path, "w") as log:
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+            self.log_paths[name] = log_path
             self._started_processes.append(self.processes[name])
 
     def signal_members(self, names, signal_number):
@@ -96,9 +98,13 @@ class Cluster:
         except OSError:
             return None, ""
 
-    def has_metric(self, name, series_text):
+    def read_metric(self, name, series_text):
+        """Returns the value of each series whose name and labels contain `series_text`."""
         lines = self.request_http(name, "/metrics")[1].splitlines()
-        return any(series_text in line and line.endswith(" 1.0") for line in lines)
+        return [float(line.rpartition(" ")[2]) for line in lines if series_text in line]
+
+    def has_metric(self, name, series_text):
+        return 1 in self.read_metric(name, series_text)
 
     def wait_for_state(self, name, state):
         wait_until(lambda: self.has_metric(name, f'state="{state}"'), f"{name} is {state}")

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import keys, large_values, volumes
 from .client import Client
-from .cluster import WITNESS_NAME
+from .cluster import WITNESS_NAME, wait_until
 
 SUPERSEDED_EXIT_CODE = 5
 
@@ -78,6 +78,45 @@ def pause_majority(injector):
     with injector.expect_no_service("lost_quorum", injector.cluster.list_members()):
         time.sleep(2)
     injector.cluster.signal_members(names, signal.SIGCONT)
+
+
+def pause_majority_briefly(injector):
+    """The leader stops serving, and resumes in the same term with writes of unknown outcome."""
+    cluster = injector.cluster
+    kept_term_count = 0
+    for _ in range(4):
+        _, leader, *paused_names = injector.list_leader_first()
+        # A process that has seen a silence or a recovery has a longer election timeout.
+        cluster.stop_members([leader])
+        cluster.start_members([leader])
+        cluster.wait_until_ready([leader])
+        cluster.run_tool("move-leader", leader)
+        injector.wait_for_write()
+        term = cluster.read_metric(leader, "rejoindb_term{")
+        cluster.signal_members(paused_names, signal.SIGSTOP)
+        wait_until(
+            lambda: cluster.read_metric(leader, "rejoindb_serving{") == [0],
+            f"{leader} stops serving",
+        )
+        cluster.signal_members(paused_names, signal.SIGCONT)
+        injector.wait_for_write()
+        kept_term_count += cluster.read_metric(leader, "rejoindb_term{") == term
+    injector.record_observation("slow_quorum_keeps_term", "any pause", True, kept_term_count > 0)
+
+
+def resume_deposed_minority(injector):
+    """A deposed leader still hears one follower, and has open connections to the paused others."""
+    cluster = injector.cluster
+    names = injector.list_leader_first() + injector.list_witnesses()
+    cluster.signal_members(names[:2], signal.SIGSTOP)
+    injector.wait_for_write()
+    time.sleep(0.5)
+    cluster.signal_members(names[2:], signal.SIGSTOP)
+    time.sleep(0.1)
+    with injector.expect_no_service("lost_quorum", cluster.list_members()):
+        cluster.signal_members(names[:2], signal.SIGCONT)
+        time.sleep(4)
+    cluster.signal_members(names[2:], signal.SIGCONT)
 
 
 def wipe_and_corrupt(injector):
@@ -230,6 +269,8 @@ FAULTS = [
     interrupt_largest_writes,
     pause_leader,
     pause_majority,
+    pause_majority_briefly,
+    resume_deposed_minority,
     wipe_and_corrupt,
     clone_running_leader,
     clone_paused_leader,

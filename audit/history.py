@@ -29,6 +29,10 @@ class Request:
         return self.error_prefix == "UNKNOWNOUTCOME"
 
     @property
+    def is_overload_refusal(self):
+        return self.error_prefix == "NOTAPPLIED" and "overload" in self.reply["error"]
+
+    @property
     def is_successful(self):
         return self.error_prefix is None
 

@@ -6,7 +6,8 @@ import time
 
 from . import keys, volumes, workloads
 from .client import Client
-from .cluster import WITNESS_NAME
+from .cluster import WITNESS_NAME, wait_until
+from .large_values import PADDING_BYTE_COUNT, PADDING_WORD
 
 # Longer than timing.witness_delay, after which a recovery may go without a member.
 REFUSAL_SECONDS = 5
@@ -37,6 +38,22 @@ class Injector:
         key, element = keys.choose_key("list"), workloads.create_element()
         client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
         client.close()
+
+    def wait_for_requests(self, condition, request_count, description):
+        """Waits until `request_count` requests that are sent from now on satisfy `condition`."""
+        requests = self.history.requests
+        first_index = len(requests)
+        wait_until(
+            lambda: sum(map(condition, requests[first_index:])) >= request_count,
+            f"{request_count} {description}",
+        )
+
+    def wait_for_bulk_writes(self, byte_count):
+        self.wait_for_requests(
+            lambda request: request.command[-1] == PADDING_WORD and request.is_successful,
+            byte_count // PADDING_BYTE_COUNT,
+            "bulk writes succeed",
+        )
 
     def wait_until_repaired(self):
         """The documented end of damage: all members vote, and a later entry has committed."""

@@ -14,12 +14,18 @@ WINDOW_KEY_COUNT = 200
 STRING_REGISTER_KEYS = [f"{tag}:register:{index}" for tag in _TAGS[:2] for index in range(2)]
 HASH_REGISTER_KEY = f"{_TAGS[0]}:register:hash"
 REGISTER_KEYS = [*STRING_REGISTER_KEYS, HASH_REGISTER_KEY]
+_PADDING_KEYS_PER_TAG = 100
 
 
 def choose_key(kind):
     """Most keys are of the present second and of the first tag, so a few are hot and short."""
     second = int(time.monotonic() - random.expovariate(1))
     return f"{_TAGS[int(random.expovariate(0.7)) % len(_TAGS)]}:{kind}:{second}"
+
+
+def choose_padding_key(key):
+    """Returns a key in the slot of `key`."""
+    return f"{key.partition(':')[0]}:padding:{random.randrange(_PADDING_KEYS_PER_TAG)}"
 
 
 def list_copy_keys(key):

@@ -5,6 +5,10 @@ import random
 
 LABEL_PREFIX = "large-value:"
 MAXIMUM_BYTE_COUNT = 8 << 20
+# Stands for one incompressible value that is never read, and too short to be stored in chunks.
+PADDING_WORD = "padding-value"
+PADDING_BYTE_COUNT = 100_000
+_PADDING_VALUE = random.randbytes(PADDING_BYTE_COUNT).decode("latin-1")
 _serial_numbers = itertools.count()
 
 
@@ -17,7 +21,9 @@ def is_label(word):
 
 
 def expand_word(word):
-    """Returns a label's value: the label and pseudorandom bytes. Other words are unchanged."""
+    """Returns the value of PADDING_WORD or a label (itself and pseudorandom bytes), or `word`."""
+    if word == PADDING_WORD:
+        return _PADDING_VALUE
     if not is_label(word):
         return word
     padding = random.Random(word).randbytes(int(word.rpartition(":")[2]) - len(word) - 1)

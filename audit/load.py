@@ -21,15 +21,10 @@ STEP_INTERVAL_SECONDS = 0.004
 
 
 class Load:
-    """A context manager. An exception in a workload is raised on exit."""
+    """A context manager that runs (workload, client) pairs, and raises their errors on exit."""
 
-    def __init__(self, cluster, history):
-        self._jobs = [(workload, Client(cluster, history)) for workload in ROUTED_WORKLOADS]
-        self._jobs += [
-            (workload, PinnedClient(cluster, history, name))
-            for workload in PINNED_WORKLOADS
-            for name in cluster.list_members()
-        ]
+    def __init__(self, jobs):
+        self._jobs = jobs
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(len(self._jobs))
         self._futures = []
@@ -49,6 +44,21 @@ class Load:
                 break
             time.sleep(STEP_INTERVAL_SECONDS)
         client.close()
+
+
+def create_mixed_load(cluster, history):
+    jobs = [(workload, Client(cluster, history)) for workload in ROUTED_WORKLOADS]
+    jobs += [
+        (workload, PinnedClient(cluster, history, name))
+        for workload in PINNED_WORKLOADS
+        for name in cluster.list_members()
+    ]
+    return Load(jobs)
+
+
+def create_bulk_load(cluster, history, connection_count=3):
+    clients = [Client(cluster, history, timeout_seconds=10) for _ in range(connection_count)]
+    return Load([(workloads.run_bulk_writes, client) for client in clients])
 
 
 def read_back(cluster, history, phase):

@@ -27,6 +27,8 @@ def check_history(history):
         f"{len(unknown_appends & model.final_lengths.keys())} were applied",
         f"{sum(write.is_successful for write in register_writes)} writes of registers succeeded, "
         f"and {sum(write.is_unknown for write in register_writes)} had an unknown outcome",
+        f"{sum(request.is_overload_refusal for request in history.requests)} requests were "
+        "refused as overload",
         f"{refused_count} requests were answered while no service was allowed; "
         f"{len(history.list_events('observation'))} direct observations",
     ]

@@ -10,13 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from . import access, beyond_bound, faults
 from .cluster import Cluster
 from .injector import Injector
-from .load import Load, read_back
+from .load import create_mixed_load, read_back
 
 RESTORED_PORT_OFFSET = 100
 EXPECTED_EXIT_CODES = (0, -signal.SIGKILL, faults.SUPERSEDED_EXIT_CODE)
 
 
-def run_audit(launcher, directory, base_port, witness_count, seed, history):
+def run_audit(launcher, directory, base_port, witness_count, seed, selected_faults, history):
     """Adds to `history`, so that the caller has the record even if this raises."""
     backup_directory = directory / "backup"
     cluster = create_cluster(launcher, directory / "cluster", base_port, witness_count)
@@ -26,8 +26,8 @@ def run_audit(launcher, directory, base_port, witness_count, seed, history):
         cluster.run_tool("init")
         injector = Injector(cluster, history, seed)
         injector.wait_until_repaired()
-        with Load(cluster, history):
-            for fault in injector.random.sample(faults.FAULTS, len(faults.FAULTS)):
+        with create_mixed_load(cluster, history):
+            for fault in injector.random.sample(selected_faults, len(selected_faults)):
                 print(f"{directory.name}: {fault.__name__}", flush=True)
                 history.add_event("fault", name=fault.__name__)
                 fault(injector)

@@ -39,13 +39,19 @@ def take_snapshots(cluster, names):
 
 
 def corrupt_volume(volume):
-    """Overwrites 16 bytes in every 256 KiB of the log's and the store's data files."""
+    """Corrupts the log's and the store's data files."""
     for path in volume.glob("data-*/*/*"):
         if path.suffix in (".log", ".sst", ".blob") and path.stat().st_size > 0:
-            with open(path, "r+b") as file:
-                for offset in range(random.randrange(64), path.stat().st_size - 16, 256 * 1024):
-                    file.seek(offset)
-                    file.write(random.randbytes(16))
+            corrupt_file(path)
+
+
+def corrupt_file(path, first_offset=0):
+    """Overwrites 16 bytes in every 256 KiB from `first_offset` on."""
+    with open(path, "r+b") as file:
+        start = first_offset + random.randrange(64)
+        for offset in range(start, path.stat().st_size - 16, 256 * 1024):
+            file.seek(offset)
+            file.write(random.randbytes(16))
 
 
 def compute_digest(volume):
@@ -59,3 +65,13 @@ def delete_detached_volumes(cluster):
     """Call only while every member is a proven voter."""
     for volume in set((cluster.directory / "volumes").iterdir()) - set(cluster.volumes.values()):
         shutil.rmtree(volume)
+
+
+def find_previous_segment(volume):
+    """Returns the log segment before the newest. Unlike a spare, each starts with its salt."""
+    segments = []
+    for path in sorted(volume.glob("data-*/log/*.log")):
+        with open(path, "rb") as file:
+            if file.read(8).hex() == path.stem.partition("-")[2]:
+                segments.append(path)
+    return segments[-2]

@@ -80,6 +80,18 @@ def run_transactions(client):
         yield client.run_command("MGET", *keys.list_copy_keys(key))
 
 
+def create_bulk_write(key):
+    append = ["DO", 3, "APPEND", key, create_element()]
+    padding = ["DO", 3, "SET", keys.choose_padding_key(key), large_values.PADDING_WORD]
+    return ["RJ.TXN", key, *append, *padding]
+
+
+def run_bulk_writes(client):
+    """Each pipeline has 6.4 MB, and each of its writes an append that the checks see."""
+    while True:
+        yield client.run_pipeline([create_bulk_write(keys.choose_key("list")) for _ in range(64)])
+
+
 def run_conditions(client):
     while True:
         key = keys.choose_key("list")
