@@ -110,3 +110,49 @@ were chunked and the election timeout adapted to slow machines; the two changes 
 Read without a safety finding: staging and chunks, key lists in the row cache, parallel scans, adaptive hedging, the
 early redirect, load shedding, paced deletion and the slowed timers. One consequence was undocumented: a replica of
 an earlier build exits at the first entry with a chunk, which the runbook now says.
+
+## After small disks, slowed commits and slow quorums
+
+The audit wrote a few MiB/s, which reaches none of these paths. Four new faults add pipelines of transactions that each
+append an element and set 100 kB, so the existing checks see every bulk write. Each row's defect was built into a temporary
+server, and the audit failed on it.
+
+| Fault | Promise | Defect | The audit reported |
+| --- | --- | --- | --- |
+| `overload_leader` | An overload refusal is not applied | After a refusal, the next committed batch is refused too | 290 rejected writes present |
+| `pause_majority_briefly` | A leader keeps its term while its quorum is slow | No grace period | `slow_quorum_keeps_term` |
+| | It resumes after its writes of unknown outcome | The new session starts at the commit index | 8 versions out of order |
+| `corrupt_long_log` | Corruption that only the replay finds loses nothing, and a corrupt index is ignored | The index counts as corrupt data | The group never recovered |
+| `wipe_two_beside_deleted_store` | A deleted store is not damage | Its volume counts as corrupt | The group never recovered |
+| `slow_followers` | Slowed commits lose nothing when the fast voters die | None. A counter showed 804 delays of a commit, together with `overload_leader`. | |
+| `resume_deposed_minority` | A deposed leader that hears a follower serves nothing | None; the check is that of `pause_majority` | |
+
+**A key expired early**, the first violation in a recorded history. A key with `PX 1500` was gone 1,449 ms after its `SET` was
+sent. The write executor read the clock once for an entry, and then added requests until its queue was empty. If the thread was
+descheduled in between, a later request got the earlier time; a paused leader could so shorten a lease by the whole pause.
+
+| Option | Decision |
+| --- | --- |
+| Read the clock for each job | Rejected: an entry has one logged time, which the token table uses too |
+| A job that arrives over 1 ms after the entry's time waits for the next entry | Chosen. `ExpiryTest.timeToLiveStartsAfterTheArrivalOfARequestWhileTheExecutorIsPaused` fails without it. |
+
+Three mistakes were the audit's own:
+
+- Its first brief pauses reused one leader. After a silence or a recovery, that process waits four election timeouts before it
+  stops serving, and then steps down at once, as documented. Each pause now has a newly started leader.
+- A snapshot's size halves with a compaction, so one that was too large fitted beside the old store 0.4 s later. The fault now repeats
+  its preparation until the store is deleted.
+- The first defect for a resumed term only dropped the wait for the commit, and passed. The executor waits too, so it was no defect.
+
+On 5 shared vCPUs of a 32-vCPU AMD EPYC VM. Each cell has the cluster without a witness, then the one with it.
+
+| Commit | Seed | Faults | Requests | Appends of unknown outcome | Overload refusals | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| d01eb4a | 824494 | The earlier 18 | 487,379; 462,770 | 1,521; 1,422 | Not counted | 0; 0 |
+| 49016b8 | 234925 | The new 6 | 518,018; 497,748 | 2,469; 2,547 | 8,040; 8,928 | The early expiry, and the first mistake above; 0 |
+| 362ce3c | 323637 | 24 | 922,596; 838,389 | 3,725; 4,226 | 6,371; 6,111 | 0; 0 |
+| 3f2954a | 446277 | 24 | 830,552; 805,600 | 3,762; 3,876 | 6,933; 6,877 | 0; 0 |
+
+The Java client refuses calls by itself, which Python cannot see. At 362ce3c, `bench --writes-per-second 40000 --reads-per-second 60000`
+ran for 100 s on one group and 8 vCPUs, while the scheduler injected 17 pauses, kills, restarts, zombies and link cuts. Its 11.0
+million operations, with 2.57 million refused writes, had no violation. The median answered write took 7.8 s in that run.
