@@ -23,6 +23,9 @@ final class Dispatcher {
   /** Set during an inline refusal, so that a callback that submits again does not recurse. */
   private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
 
+  /** A full inbox refuses on the caller's thread, where a retry from the callback would recurse. */
+  private static final int MIN_INBOX_CAPACITY = 65_536;
+
   private final IoContext context;
   private final Supplier<LoadShedder> shedderFactory;
   private final TopologyLoader topologyLoader;
@@ -85,7 +88,8 @@ final class Dispatcher {
     boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
     String rejection;
     synchronized (inboxLock) {
-      if (!isClosed && (call.isAdmitted() || inbox.size() < context.settings().maxQueuedCalls())) {
+      int capacity = Math.max(MIN_INBOX_CAPACITY, context.settings().maxQueuedCalls());
+      if (!isClosed && (call.isAdmitted() || inbox.size() < capacity || IS_REFUSING.get())) {
         inbox.add(call);
         requestDrain(canDelay);
         return;
