@@ -1,13 +1,14 @@
 # Needless elections on a busy machine
 
-The target is none in an hour. Both runs were `bench --groups 3 --workload key-value --keys-per-group 10000`,
+The target is none in an hour. All runs were `bench --groups 3 --workload key-value --keys-per-group 10000`,
 with 16 processes and the generator on 8 vCPUs and a shared disk. Builds, test suites and other benchmarks
-ran on the same vCPUs. Neither run had a failed request or a violation.
+ran on the same vCPUs. No run had a failed request or a violation.
 
 | Run | Duration | Load average of the 32-vCPU VM | Needless changes of leader or term | Longest write stall |
 | --- | --- | --- | --- | --- |
 | Fixed election timeout of 300 ms | 60 min | 10 to 171, median 55 | 3, all in minute 49 | 1.3 s |
 | With `SilenceTimeout`'s longer timeout after a near miss | 25 min | Not recorded | 3, in minutes 7, 8 and 15 | 1.6 s |
+| With all later changes, including a leader that keeps its term while its quorum is slow; no burst of 61 JVMs was staged | 60 min | 23 to 243, median 102 | None; one in the warm-up | 0.4 s |
 
 Builds and tests caused none. All six came within a minute after 61 more JVMs had been started at once on
 those 8 vCPUs, by `benchmarks/leader-spread.sh`. In four, the leader's own log shows that its core had
