@@ -107,4 +107,12 @@ unprivileged process cannot undo it. C2 runs at nice 10 for [another reason](sit
 In the [comparison with etcd](../docs/performance.md#restarts), on another VM and with other changes of the same day, the faulty
 rolling restart's write p99 fell from 10.3–11.9 to 8.2–10.4. The hot one's did not improve: 7.7–8.9 before, 8.3–9.6 after.
 The steady write p99 **rose** from 3.9–5.6 to 5.5–6.3, while etcd's fell from 4.3–5.2 to 3.9–4.2. The alternating runs above
-show no such rise, so its cause is not established. The later C2 is the first suspect, since that benchmark measures 10 s old JVMs.
+show no such rise, and the later C2 was suspected. All of that day's changes were then compared with ece5fd6, alternately on one idle VM. The
+differences are within the spread between runs:
+
+| | Before | After |
+| --- | --- | --- |
+| Steady write p99 | 5.7, 4.6, 4.8 | 5.0, 4.8, 5.2 |
+| Steady read p99 | 4.0, 3.5, 3.3 | 4.2, 3.4, 3.5 |
+| Top writes, thousand/s | 117, 153, 158 | 153, 184, 146 |
+| Top reads, thousand/s | 1,761, 2,048, 2,010 | 2,063, 1,997, 2,078 |
