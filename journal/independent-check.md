@@ -152,6 +152,7 @@ On 5 shared vCPUs of a 32-vCPU AMD EPYC VM. Each cell has the cluster without a 
 | 49016b8 | 234925 | The new 6 | 518,018; 497,748 | 2,469; 2,547 | 8,040; 8,928 | The early expiry, and the first mistake above; 0 |
 | 362ce3c | 323637 | 24 | 922,596; 838,389 | 3,725; 4,226 | 6,371; 6,111 | 0; 0 |
 | 3f2954a | 446277 | 24 | 830,552; 805,600 | 3,762; 3,876 | 6,933; 6,877 | 0; 0 |
+| 1e2434b, on 8 vCPUs | 223813 | 24 | 651,467; 687,565 | 3,862; 4,286 | 6,915; 8,024 | 0; 0 |
 
 The Java client refuses calls by itself, which Python cannot see. At 362ce3c, `bench --writes-per-second 40000 --reads-per-second 60000`
 ran for 100 s on one group and 8 vCPUs, while the scheduler injected 17 pauses, kills, restarts, zombies and link cuts. Its 11.0
