@@ -16,7 +16,7 @@ BATCH_BYTES = 300 << 20
 # These batches exceed what the other members keep of their logs.
 BACKLOG_BATCH_COUNT = 5
 MAX_ATTEMPT_COUNT = 4
-SHORTAGE_PATTERN = r"a snapshot needs (\d+) bytes, but (\d+) are free and the old store holds (\d+)"
+SHORTAGE_PATTERN = r"a snapshot needs (\d+) bytes, but (\d+) are free and .* would free (\d+)"
 
 
 @contextlib.contextmanager
@@ -69,8 +69,8 @@ def run_until_store_deletion(cluster, name):
         shortages = re.findall(f"DISK_FULL.*{SHORTAGE_PATTERN}", log_text)
         if len(shortages) > handled_count:
             handled_count = len(shortages)
-            needed_bytes, free_bytes, store_bytes = map(int, shortages[-1])
-            added_bytes = max(0, needed_bytes - free_bytes - store_bytes * 7 // 8)
+            needed_bytes, free_bytes, reclaimable_bytes = map(int, shortages[-1])
+            added_bytes = max(0, needed_bytes - free_bytes - reclaimable_bytes * 7 // 8)
             resize_tmpfs(volume, shutil.disk_usage(volume).total + added_bytes)
         return has_deleted_store(volume) or "event=PROVEN" in log_text
 

@@ -35,6 +35,20 @@ group without a spare voter could not do.
 If three disks are lost while the other two members are between deleting and installing, `force-recover` has no outdated copy to
 start from, and the group needs a backup. The store is therefore deleted only when that makes the image fit.
 
+## The log's share
+
+`FullDiskTest` then failed in 1 of 18 runs: the member stayed a learner. The first guess was a disk with no byte left for the
+marker. It was wrong: 17 MiB were free. The image needed 105 MB, of which 80 were live values, and the free space and the old store came to
+86 MB. Beside them lay 98 MiB of log, all of it applied, with a spare of 16 MiB that had been prepared after the restart. A log keeps as much
+as its store holds, up to 1 GiB, for peers that lag; a member that needs an image has no such peers. In 13 of the 17 passing runs the first attempt
+did not fit either, and only a later compaction at the source helped.
+
+| Option | Decision |
+| --- | --- |
+| Count the applied and unused segments, and delete them with the store | Chosen. The unchanged test passed 60 of 60 runs, each at the first attempt: 162 to 178 MB for images that needed 98 to 153 |
+| Delete those segments first, and the store only if that is not enough | Not built. It would keep the store if the shortage is smaller than the log, which is at most about 1 GiB, and it needs a second step |
+| Make the source compact, or try another source | Not built. A full compaction loads a serving member, and the four sources differed by only 5 MiB |
+
 ## What was wrong
 
 - The first random fault isolated the member too briefly: 63 of 20,000 seeds deleted a store. Now 179 do. No seed failed in either run.

@@ -34,6 +34,10 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       }
       store = openStore(directory, stores);
       Log log = joinLog(openedLog);
+      if (store instanceof DiscardedStore) {
+        // The process that discarded the store may have died before it compacted the log.
+        log.reclaimSpace(store.getFlushedIndex());
+      }
       LogSummary summary = DataDirectory.summarizeFromIndex(log, store.getAppliedState());
       return new OpenData(
           log, store, store instanceof DiscardedStore ? summary.withoutStore() : summary);

@@ -244,18 +244,23 @@ public final class Volume implements ImageProvider, Closeable {
           manifest.log().base(),
           imageBytes + options.computeReserveBytes(imageBytes),
           disk.getAvailableBytes(),
-          data.store().getSizeBytes());
+          data.store().getSizeBytes()
+              + data.log()
+                  .computeReclaimableBytes(data.store().getAppliedState().position().index()));
     }
   }
 
   /**
-   * Atomically deletes the store, and keeps the identity, the log and the applied state. Until an
-   * image is installed, the volume applies and exports nothing.
+   * Atomically deletes the store, and compacts the log up to the applied state. That state, the
+   * identity and the log's end stay. Until an image is installed, the volume applies and exports
+   * nothing.
    */
   public void discardStore() throws IOException {
     try (Closeable _ = lockOpenData(dataLock.writeLock())) {
       DataDirectory directory = new DataDirectory(disk, root.getIdentity().getDataDirectory());
       OpenData previous = data;
+      // On a full disk, this makes room for the marker.
+      previous.log().reclaimSpace(previous.store().getFlushedIndex());
       data =
           new OpenData(
               previous.log(),
@@ -263,6 +268,7 @@ public final class Volume implements ImageProvider, Closeable {
               previous.summary().withoutStore());
       previous.store().close();
       disk.deleteRecursively(directory.getStorePath());
+      data.log().reclaimSpace(data.store().getFlushedIndex());
     }
   }
 

@@ -227,7 +227,7 @@ public final class ReplicatedLog implements LogView {
     }
   }
 
-  /** Deletes the state machine. The log stays as it is, for votes and recovery reports. */
+  /** Deletes the state machine. The log stays, for votes and recovery reports. */
   public void discardStore(Runnable onDiscarded) {
     hasStore = false;
     context.ports.storage().discardStore(onDiscarded);

@@ -13,18 +13,18 @@ public sealed interface FetchResult permits StagedImage, FetchResult.Failed, Fet
    * The volume has no room for the image. Nothing of it is staged.
    *
    * @param appliedPosition the last entry that the image has applied, which is committed
-   * @param storeBytes the space that {@link ReplicaStorage#discardStore} would free
+   * @param reclaimableBytes the space that {@link ReplicaStorage#discardStore} would free
    */
   record NoSpace(
       HistoryId historyId,
       LogPosition appliedPosition,
       long requiredBytes,
       long availableBytes,
-      long storeBytes)
+      long reclaimableBytes)
       implements FetchResult {
 
     public boolean fitsOnlyWithoutStore() {
-      return requiredBytes > availableBytes && requiredBytes - availableBytes <= storeBytes;
+      return requiredBytes > availableBytes && requiredBytes - availableBytes <= reclaimableBytes;
     }
 
     public String describeShortage() {
@@ -32,8 +32,8 @@ public sealed interface FetchResult permits StagedImage, FetchResult.Failed, Fet
           + requiredBytes
           + " bytes, but "
           + availableBytes
-          + " are free and the old store holds "
-          + storeBytes;
+          + " are free and deleting the old store would free "
+          + reclaimableBytes;
     }
   }
 }

@@ -47,8 +47,9 @@ public interface ReplicaStorage {
   void discardImage();
 
   /**
-   * Deletes the state machine after all earlier applies, to make room for an image. The log and the
-   * durable state stay. The core submits no append or apply until it has installed an image.
+   * Deletes the state machine after all earlier applies, to make room for an image. The durable
+   * state stays, and the log is only compacted. The core submits no append or apply until it has
+   * installed an image.
    */
   void discardStore(Runnable onDiscarded);
 

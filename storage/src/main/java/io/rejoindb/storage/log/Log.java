@@ -116,16 +116,28 @@ public final class Log extends LogReader implements Closeable {
    */
   public synchronized void compact(LogIndex lastIndex, long retainedBytes) {
     LogLayout current = layout;
-    List<Segment> segments = current.segments();
-    long surplusBytes = current.sumSegmentBytes(0) - retainedBytes;
-    int segmentCount = 0;
-    while (segmentCount + 1 < segments.size()
-        && lastIndex.isAtLeast(current.getLastIndex(segmentCount))
-        && surplusBytes >= segments.get(segmentCount).sizeBytes()) {
-      surplusBytes -= segments.get(segmentCount++).sizeBytes();
-    }
+    int segmentCount = current.countRemovableSegments(lastIndex, retainedBytes);
     layout = current.removeOldest(segmentCount);
-    releaseSegments(segments.subList(0, segmentCount));
+    releaseSegments(current.segments().subList(0, segmentCount));
+  }
+
+  /** Deletes the segments that hold no entry after {@code lastIndex}, and all unused files. */
+  public void reclaimSpace(LogIndex lastIndex) throws IOException {
+    compact(lastIndex, 0);
+    pool.deleteAll();
+  }
+
+  /** Returns the space that {@link #reclaimSpace} would free, less that of the next spare. */
+  public long computeReclaimableBytes(LogIndex lastIndex) throws IOException {
+    long unusedBytes = pool.sumFileBytes();
+    LogLayout current = layout;
+    long retainedBytes = current.sumSegmentBytes(current.countRemovableSegments(lastIndex, 0));
+    return Math.max(
+        0,
+        unusedBytes
+            + current.sumSegmentBytes(0)
+            - retainedBytes
+            - computeSpareBytes(retainedBytes));
   }
 
   /**
@@ -172,10 +184,7 @@ public final class Log extends LogReader implements Closeable {
   /** Prepares the next segment, and deletes the files that are not worth recycling. */
   public void prepareSegment() throws IOException {
     pool.deleteSurplus();
-    long targetBytes = Long.highestOneBit(layout.sumSegmentBytes(0) / SEGMENT_GROWTH_DIVISOR);
-    pool.prepareSpare(
-        options.alignToBlock(
-            Math.clamp(targetBytes, options.minSegmentBytes(), options.maxSegmentBytes())));
+    pool.prepareSpare(computeSpareBytes(layout.sumSegmentBytes(0)));
   }
 
   @Override
@@ -184,6 +193,12 @@ public final class Log extends LogReader implements Closeable {
     try (pool) {
       writer.close();
     }
+  }
+
+  private long computeSpareBytes(long logBytes) {
+    long targetBytes = Long.highestOneBit(logBytes / SEGMENT_GROWTH_DIVISOR);
+    return options.alignToBlock(
+        Math.clamp(targetBytes, options.minSegmentBytes(), options.maxSegmentBytes()));
   }
 
   private void startSegment(SegmentWriter next, LogIndex firstIndex, List<LogEntry> entries)

@@ -33,6 +33,21 @@ record LogLayout(LogRange range, List<Segment> segments) {
         range.removeThrough(retained.getFirst().firstIndex().previous()), retained);
   }
 
+  /**
+   * Counts the oldest segments that hold no entry after {@code lastIndex}, and without which the
+   * others still have {@code retainedBytes}. The newest segment never counts.
+   */
+  int countRemovableSegments(LogIndex lastIndex, long retainedBytes) {
+    long surplusBytes = sumSegmentBytes(0) - retainedBytes;
+    int segmentCount = 0;
+    while (segmentCount + 1 < segments.size()
+        && lastIndex.isAtLeast(getLastIndex(segmentCount))
+        && surplusBytes >= segments.get(segmentCount).sizeBytes()) {
+      surplusBytes -= segments.get(segmentCount++).sizeBytes();
+    }
+    return segmentCount;
+  }
+
   /** Returns the offset in {@link #segments} of the one that holds {@code index}. */
   int findSegment(LogIndex index) {
     int ordinal = segments.size() - 1;

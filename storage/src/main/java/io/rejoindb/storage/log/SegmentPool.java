@@ -1,6 +1,7 @@
 package io.rejoindb.storage.log;
 
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Deque;
@@ -76,10 +77,29 @@ final class SegmentPool implements Closeable {
 
   /** Deletes the released files beyond the few that are worth keeping for recycling. */
   void deleteSurplus() throws IOException {
-    SegmentId surplus;
-    while ((surplus = pollSurplus()) != null) {
-      disk.delete(surplus.getPath(directory));
+    deleteReleasedBeyond(MAX_RECYCLABLE_COUNT);
+  }
+
+  /** Deletes the spare and every released file. */
+  void deleteAll() throws IOException {
+    try (SegmentWriter writer = spare.getAndSet(null)) {
+      if (writer != null) {
+        release(writer.getId());
+      }
     }
+    deleteReleasedBeyond(0);
+  }
+
+  /** Returns the space that {@link #deleteAll} would free. */
+  synchronized long sumFileBytes() throws IOException {
+    SegmentWriter writer = spare.get();
+    long byteCount = writer == null ? 0 : writer.getSizeBytes();
+    for (SegmentId id : recyclable) {
+      try (DiskFile file = disk.open(id.getPath(directory), Disk.OpenMode.READ)) {
+        byteCount += file.size();
+      }
+    }
+    return byteCount;
   }
 
   @Override
@@ -90,7 +110,14 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  private synchronized @Nullable SegmentId pollSurplus() {
-    return recyclable.size() > MAX_RECYCLABLE_COUNT ? recyclable.poll() : null;
+  private void deleteReleasedBeyond(int retainedCount) throws IOException {
+    SegmentId surplus;
+    while ((surplus = pollSurplus(retainedCount)) != null) {
+      disk.delete(surplus.getPath(directory));
+    }
+  }
+
+  private synchronized @Nullable SegmentId pollSurplus(int retainedCount) {
+    return recyclable.size() > retainedCount ? recyclable.poll() : null;
   }
 }
