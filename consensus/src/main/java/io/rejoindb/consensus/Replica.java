@@ -30,7 +30,6 @@ import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,14 +197,6 @@ public final class Replica {
   /** While its machine is contended, a member is the last choice for a new leader. */
   public void setMachineContended(boolean contended) {
     context.setMachineContended(contended);
-  }
-
-  /**
-   * Sets the source of the number of leaders on the machine of an address. Elections and handovers
-   * prefer a member whose machine has fewer.
-   */
-  public void setLeaderCounter(ToIntFunction<Address> leaderCounter) {
-    context.setLeaderCounter(leaderCounter);
   }
 
   /** Returns whether {@code peer} reports that it would be fast as a new leader. */

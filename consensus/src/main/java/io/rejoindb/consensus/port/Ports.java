@@ -7,5 +7,6 @@ public record Ports(
     Network network,
     ReplicaStorage storage,
     OutsideWatermarks watermarks,
+    LeaderCounter leaderCounter,
     ReplicaListener listener,
     RandomGenerator random) {}

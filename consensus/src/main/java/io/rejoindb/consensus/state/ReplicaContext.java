@@ -4,7 +4,6 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What every part of one core uses: identity, time, term, peers and the ports. */
@@ -45,7 +43,6 @@ public final class ReplicaContext {
   private boolean leaving;
   private boolean storageStalled;
   private boolean machineContended;
-  private ToIntFunction<Address> leaderCounter = _ -> 0;
 
   public ReplicaContext(
       ReplicaIdentity identity,
@@ -214,11 +211,7 @@ public final class ReplicaContext {
 
   /** Returns the number of leaders, of any group, on the machine of {@code seat}. */
   public int countLeadersAt(Seat seat) {
-    return seat.address() == null ? 0 : leaderCounter.applyAsInt(seat.address());
-  }
-
-  public void setLeaderCounter(ToIntFunction<Address> counter) {
-    leaderCounter = counter;
+    return seat.address() == null ? 0 : ports.leaderCounter().countLeadersAt(seat.address());
   }
 
   public void markLeaving() {

@@ -48,7 +48,6 @@ public final class LeaderBalancer {
   private boolean runCheck(Replica replica) {
     boolean isContended = stealMonitor.checkContention(System.nanoTime());
     replica.setMachineContended(isContended);
-    replica.setLeaderCounter(topology::countLeadersAt);
     return transferIfUnbalanced(replica, isContended);
   }
 

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.Ports;
@@ -49,14 +50,23 @@ public final class Core implements CoreExecutor {
     return identity;
   }
 
-  /** Starts a core that never coordinates a recovery, and so needs no outside watermarks. */
+  /** Starts a core that never leads or coordinates, and so needs nothing from other groups. */
   public void start(DurableState state, LogSummary log, ReplicaStorage storage) {
-    start(state, log, storage, (_, onFetched) -> execute(() -> onFetched.accept(List.of())));
+    start(
+        state,
+        log,
+        storage,
+        (_, onFetched) -> execute(() -> onFetched.accept(List.of())),
+        LeaderCounter.NONE);
   }
 
   /** Starts the core. {@code storage} must run its callbacks through {@link #execute}. */
   public void start(
-      DurableState state, LogSummary log, ReplicaStorage storage, OutsideWatermarks watermarks) {
+      DurableState state,
+      LogSummary log,
+      ReplicaStorage storage,
+      OutsideWatermarks watermarks,
+      LeaderCounter leaderCounter) {
     OutsideWatermarks watermarksAsEvents =
         (timeout, onFetched) ->
             watermarks.fetchWatermarks(timeout, found -> execute(() -> onFetched.accept(found)));
@@ -65,7 +75,13 @@ public final class Core implements CoreExecutor {
           host.getNetwork().createEndpoint(identity.group(), identity.self(), driver);
       endpoint = created;
       Ports ports =
-          new Ports(created, storage, watermarksAsEvents, new Listener(), host.getRandom());
+          new Ports(
+              created,
+              storage,
+              watermarksAsEvents,
+              leaderCounter,
+              new Listener(),
+              host.getRandom());
       driver.start(new Replica(identity, state, log, host.getTiming(), ports, System.nanoTime()));
       host.registerCore(this);
       host.getNetwork().attachCore(created);

@@ -137,7 +137,7 @@ final class DataMember implements Member {
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
     latestStorage = storage;
-    newCore.start(state, log, storage, gossip);
+    newCore.start(state, log, storage, gossip, topology::countLeadersAt);
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);
   }

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.Ports;
@@ -42,6 +43,7 @@ final class MemoryCore implements Network, ReplicaListener {
             this,
             new MemoryStorage(store, callback -> submitEvent(_ -> callback.run())),
             (_, onFetched) -> submitEvent(_ -> onFetched.accept(List.of())),
+            LeaderCounter.NONE,
             this,
             random);
     DurableState state = DurableState.EMPTY.withNewGeneration(generation);

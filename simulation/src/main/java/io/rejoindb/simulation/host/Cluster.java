@@ -2,6 +2,7 @@ package io.rejoindb.simulation.host;
 
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.kernel.Environment;
@@ -19,6 +20,7 @@ public final class Cluster {
   private final WatermarkRegistry watermarks = new WatermarkRegistry();
   private final List<Observer> observers = new ArrayList<>();
   private final List<ReplicaProcess> processes = new ArrayList<>();
+  private LeaderCounter leaderCounter = LeaderCounter.NONE;
   private int processCount;
   private int volumeCount;
   private long requestCount;
@@ -43,6 +45,15 @@ public final class Cluster {
 
   public WatermarkRegistry getWatermarks() {
     return watermarks;
+  }
+
+  /** Stands in for the leaders of other groups, which are not simulated. */
+  public void setLeaderCounter(LeaderCounter counter) {
+    leaderCounter = counter;
+  }
+
+  int countLeadersAt(Address address) {
+    return leaderCounter.countLeadersAt(address);
   }
 
   /** Observers are notified in the order in which they were added. */

@@ -74,7 +74,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     storage.reportOpened();
     DurableState state = storage.getDurableState();
     LogSummary log = storage.getAccess().getLogSummary();
-    Ports ports = new Ports(this, storage, this, this, random.fork());
+    Ports ports = new Ports(this, storage, this, cluster::countLeadersAt, this, random.fork());
     replica =
         new Replica(
             identity, state, log, cluster.getSettings().timing(), ports, process.readClock());

@@ -40,6 +40,23 @@ class LeaderChoiceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"B", "C", "D", "E"})
+  void restartedCoresAreCreatedWithTheLeaderCounter(String name) {
+    setOnlyIdleMachine(name);
+    for (String follower : HealthyGroup.splitNames("BCDE")) {
+      healthy.script().cutPower(follower);
+      healthy.script().restart(follower);
+      healthy.script().requireConvergence();
+    }
+    runUntilWarm();
+
+    healthy.script().cutPower("A");
+    healthy.group().environment().loop().runFor(SECOND);
+
+    assertThat(getLeaderName()).isEqualTo(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"B", "C", "D", "E"})
   void handoverAvoidsContendedMachines(String name) {
     deliverEvent("ABCDE".replace(name, ""), replica -> replica.setMachineContended(true));
 
@@ -50,9 +67,8 @@ class LeaderChoiceTest {
 
   private void setOnlyIdleMachine(String name) {
     Address idleAddress = healthy.script().listProcesses(name).getFirst().getAddress();
-    deliverEvent(
-        "ABCDE",
-        replica -> replica.setLeaderCounter(address -> address.equals(idleAddress) ? 0 : 1));
+    healthy.group().cluster().setLeaderCounter(address -> address.equals(idleAddress) ? 0 : 1);
+    runUntilWarm();
   }
 
   /** Delivers {@code event} to each of {@code names}, and runs until all members are warm. */
@@ -60,6 +76,10 @@ class LeaderChoiceTest {
     for (ReplicaProcess process : healthy.script().listProcesses(names)) {
       requireNonNull(process.getCore()).deliver(event);
     }
+    runUntilWarm();
+  }
+
+  private void runUntilWarm() {
     healthy.group().environment().loop().runFor(Timing.DEFAULT.warmUpTime() + SECOND);
   }
 
