@@ -38,6 +38,24 @@ Both changes were measured together; the second row is the delay's gain alone.
 | Messages | 24,734 | 8,161 |
 | Of those, to the witness | 2,062 | 64, the heartbeats |
 
+## The average was too low
+
+`HedgingCostTest` allows fewer than 2,000 empty appends, and passed only by its seed: 200 seeds gave 1,923 to 2,044, and
+58 failed. Raising the limit would have hidden a fault. A round started every 4.8 ms at a mean round trip of 7.5 ms.
+When a sample ended, `MajorityLatency` began the next with the latest value, which was already in flight, and timed
+only the rest of its round trip. A sample now begins in the pass that sends its value.
+
+The same load in the simulator, ten seeds, before and after:
+
+| Mean round trip | Messages | Read p50 / p99, ms | Write p99, ms |
+| --- | --- | --- | --- |
+| 0.1 and 2 ms | Unchanged | Unchanged | Unchanged |
+| 3.75 ms | 12,783 to 10,383 | 5.6 / 7.9 to 6.0 / 8.7 | 5.8, unchanged |
+| 7.5 ms | 8,234 to 6,958 | 11.4 / 15.7 to 12.5 / 17.7 | 11.2, unchanged |
+
+That is the trade that "Fewer rounds" intended: a sixth fewer messages on a slow network, for reads that take about a
+tenth longer. It was not measured on separate machines.
+
 ## Rejected: batching the appends to the fourth follower
 
 A commit needs only three followers, so the fourth could get its entries eight at a time. A throwaway patch to

@@ -15,6 +15,7 @@ public final class MajorityLatency {
 
   private final long maxLatency;
   private long latency;
+  private long lastSentValue;
   private long sampledValue;
   private long sampleStartTime = Timers.NEVER;
 
@@ -30,7 +31,7 @@ public final class MajorityLatency {
 
   /**
    * Notes that {@code sentValue} has been sent, and {@code acknowledgedValue} acknowledged by a
-   * majority. One value at a time is sampled.
+   * majority. One value at a time is sampled, and only from the call that first reports it as sent.
    */
   public void recordProgress(long sentValue, long acknowledgedValue, long now) {
     if (sampleStartTime != Timers.NEVER && acknowledgedValue >= sampledValue) {
@@ -38,9 +39,10 @@ public final class MajorityLatency {
       latency += (Math.min(now - sampleStartTime, maxSample) - latency) / SMOOTHING_DIVISOR;
       sampleStartTime = Timers.NEVER;
     }
-    if (sampleStartTime == Timers.NEVER && sentValue > Math.max(sampledValue, acknowledgedValue)) {
+    if (sampleStartTime == Timers.NEVER && sentValue > Math.max(lastSentValue, acknowledgedValue)) {
       sampledValue = sentValue;
       sampleStartTime = now;
     }
+    lastSentValue = sentValue;
   }
 }

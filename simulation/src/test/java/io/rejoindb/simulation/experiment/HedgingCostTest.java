@@ -15,17 +15,27 @@ import io.rejoindb.simulation.network.LinkQuality;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of five and a witness, led by A, at about 150 writes/s and 625 reads/s. */
+@ParameterizedClass
+@ValueSource(longs = {0, 5, 10, 15, 20, 25, 30, 35, 40, 45})
 class HedgingCostTest {
   private static final long READ_INTERVAL = SECOND / 625;
   private static final int READS_PER_WRITE = 4;
   private static final int READ_COUNT = 2_000;
 
-  private final HealthyGroup healthy = HealthyGroup.create(0, 1, Timing.DEFAULT, MILLISECOND);
-  private final Cluster cluster = healthy.group().cluster();
-  private final EventLoop loop = healthy.group().environment().loop();
-  private final CoreHost leader = cluster.listServingCores().getFirst();
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final CoreHost leader;
+
+  HedgingCostTest(long seed) {
+    HealthyGroup healthy = HealthyGroup.create(seed, 1, Timing.DEFAULT, MILLISECOND);
+    cluster = healthy.group().cluster();
+    loop = healthy.group().environment().loop();
+    leader = cluster.listServingCores().getFirst();
+  }
 
   @Test
   void slowNetworkCausesNoHedgingAndFewerReadRounds() {
