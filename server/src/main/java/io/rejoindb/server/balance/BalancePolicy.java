@@ -71,10 +71,12 @@ final class BalancePolicy {
     MemberAddress leastLoaded =
         state.candidates().stream()
             .filter(candidate -> !candidate.address().host().equals(self.address().host()))
-            .min(Comparator.comparingInt(spread::countLeaders))
+            .min(Comparator.comparingInt(member -> spread.countLeadersAt(member.address())))
             .orElse(self);
     int weight = state.isContended() ? CONTENDED_WEIGHT : 1;
-    int difference = weight * spread.countLeaders(self) - spread.countLeaders(leastLoaded);
+    int difference =
+        weight * spread.countLeadersAt(self.address())
+            - spread.countLeadersAt(leastLoaded.address());
     if (difference < 2 || leastLoaded.equals(self)) {
       misplacedPeriod = null;
       return Optional.empty();
@@ -96,7 +98,8 @@ final class BalancePolicy {
             : spread.findPlannedTarget(group, state.candidates());
     if (target.isEmpty()
         && overdueNanos >= settlingNanos
-        && random.nextDouble() < DAMPING_FACTOR * difference / spread.countLeaders(self)) {
+        && random.nextDouble()
+            < DAMPING_FACTOR * difference / spread.countLeadersAt(self.address())) {
       target = Optional.of(leastLoaded);
     }
     if (target.isPresent()) {

@@ -1,6 +1,7 @@
 package io.rejoindb.server.balance;
 
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
@@ -18,28 +19,25 @@ import java.util.concurrent.TimeUnit;
 /** Runs the {@link BalancePolicy} on the core's status and on the views that gossip has spread. */
 public final class LeaderBalancer {
   private final NodeHandle node;
-  private final Topology topology;
+  private final GroupId group;
+  private final LeaderSpreadCache spreadCache;
   private final BalancePolicy policy;
   private final StealMonitor stealMonitor = new StealMonitor(Path.of("/proc/stat"));
 
-  public LeaderBalancer(NodeHandle node, Topology topology) {
+  public LeaderBalancer(NodeHandle node, Topology topology, LeaderSpreadCache spreadCache) {
     this.node = node;
-    this.topology = topology;
+    this.group = topology.getOwnGroup();
+    this.spreadCache = spreadCache;
     this.policy =
         new BalancePolicy(
-            topology.getOwnGroup(),
-            topology.getSelf(),
-            node.getConfig().getTiming().warmUpTime(),
-            new Random());
+            group, topology.getSelf(), node.getConfig().getTiming().warmUpTime(), new Random());
   }
 
   /** Checks periodically for as long as the event loop runs. */
   public void start() {
     node.getEventLoop()
         .schedule(
-            () ->
-                node.callCore(topology.getOwnGroup(), this::runCheck)
-                    .whenComplete((_, _) -> start()),
+            () -> node.callCore(group, this::runCheck).whenComplete((_, _) -> start()),
             policy.drawCheckInterval(),
             TimeUnit.NANOSECONDS);
   }
@@ -63,9 +61,10 @@ public final class LeaderBalancer {
             listCandidates(replica, status, membership),
             replica.isShortOfCpu(),
             isContended);
-    var spread = new LeaderSpread(topology.getLayout(), topology.getViews());
     Optional<MemberName> target =
-        policy.chooseTarget(state, spread, System.nanoTime()).map(MemberAddress::name);
+        policy
+            .chooseTarget(state, spreadCache.getSpread(), System.nanoTime())
+            .map(MemberAddress::name);
     return target.isPresent() && replica.transferLeadership(target.get()).accepted();
   }
 

@@ -1,6 +1,7 @@
 package io.rejoindb.server.balance;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.gossip.GroupView;
 import io.rejoindb.server.gossip.MemberAddress;
@@ -26,9 +27,9 @@ final class LeaderSpread {
     views.forEach(view -> leaderCounts.merge(getHost(view.leader()), 1, Integer::sum));
   }
 
-  /** Returns the number of leaders on the machine of {@code member}. */
-  int countLeaders(MemberAddress member) {
-    return leaderCounts.getOrDefault(getHost(member), 0);
+  /** Returns the number of leaders on the machine of {@code address}. */
+  int countLeadersAt(Address address) {
+    return leaderCounts.getOrDefault(address.host(), 0);
   }
 
   /**

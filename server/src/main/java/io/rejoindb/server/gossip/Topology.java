@@ -161,16 +161,6 @@ public final class Topology {
         .toList();
   }
 
-  /** Returns the number of groups whose leader has the host of {@code address}. */
-  public int countLeadersAt(Address address) {
-    int leaderCount = 0;
-    for (int index = 0; index < views.length(); index++) {
-      GroupView view = views.get(index);
-      leaderCount += view != null && view.leader().address().host().equals(address.host()) ? 1 : 0;
-    }
-    return leaderCount;
-  }
-
   /** Returns the id of each group's view, or 0 for a group without one. */
   int[] getViewIds() {
     int[] viewIds = new int[views.length()];

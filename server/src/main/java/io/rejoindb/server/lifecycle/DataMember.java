@@ -20,6 +20,7 @@ import io.rejoindb.records.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.balance.LeaderBalancer;
+import io.rejoindb.server.balance.LeaderSpreadCache;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.core.CoreObserver;
 import io.rejoindb.server.frontend.Frontend;
@@ -57,6 +58,7 @@ final class DataMember implements Member {
   private final GroupId group;
   private final RecordService records;
   private final Topology topology;
+  private final LeaderSpreadCache spreadCache;
   private final Gossip gossip;
   private final Frontend frontend;
 
@@ -82,6 +84,7 @@ final class DataMember implements Member {
             node.getName(),
             node.getAddress(),
             node.getAddressBook()::findAddress);
+    spreadCache = new LeaderSpreadCache(topology);
     gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
   }
@@ -104,7 +107,7 @@ final class DataMember implements Member {
   public void onPortsBound() {
     gossip.start();
     if (node.getConfig().get(Settings.BALANCE_LEADERS)) {
-      new LeaderBalancer(node, topology).start();
+      new LeaderBalancer(node, topology, spreadCache).start();
     }
   }
 
@@ -137,7 +140,7 @@ final class DataMember implements Member {
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
     latestStorage = storage;
-    newCore.start(state, log, storage, gossip, topology::countLeadersAt);
+    newCore.start(state, log, storage, gossip, spreadCache);
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);
   }
