@@ -29,7 +29,6 @@ final class Dispatcher {
   private final IoContext context;
   private final Supplier<LoadShedder> shedderFactory;
   private final TopologyLoader topologyLoader;
-  private final ProbeDelay probeDelay = new ProbeDelay(System.nanoTime());
   private final List<GroupRouter> routers = new ArrayList<>();
   private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
   private final CallQueue awaitingTopology;
@@ -173,7 +172,6 @@ final class Dispatcher {
                 groups.size(),
                 group,
                 topologyLoader,
-                probeDelay,
                 shedderFactory.get());
         routers.add(router);
         Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);

@@ -35,7 +35,6 @@ final class GroupRouter implements LeaderSearch.Listener {
   private final long watermarkIntervalNanos;
   private final GroupLayout layout;
   private final TopologyLoader topologyLoader;
-  private final ProbeDelay probeDelay;
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
   private final CallQueue inBackoff;
@@ -56,7 +55,6 @@ final class GroupRouter implements LeaderSearch.Listener {
       int groupCount,
       GroupLayout layout,
       TopologyLoader topologyLoader,
-      ProbeDelay probeDelay,
       LoadShedder shedder) {
     this.context = context;
     this.groupId = groupId;
@@ -64,7 +62,6 @@ final class GroupRouter implements LeaderSearch.Listener {
         Math.max(MIN_WATERMARK_INTERVAL_NANOS, groupCount * WATERMARK_INTERVAL_NANOS_PER_GROUP);
     this.layout = layout;
     this.topologyLoader = topologyLoader;
-    this.probeDelay = probeDelay;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
     this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
     this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
@@ -133,7 +130,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   void onCallSucceeded(ServerAddress source) {
     isWatermarkStale = true;
     if (search != null && source.equals(leader)) {
-      probeDelay.recordNeedlessProbe(System.nanoTime());
+      context.probeDelay().recordNeedlessProbe(System.nanoTime());
       postponeSearch();
     }
   }
@@ -213,7 +210,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private void postponeSearch() {
     long nowNanos = System.nanoTime();
     stopSearch();
-    nextProbeNanos = nowNanos + probeDelay.getNanos(nowNanos);
+    nextProbeNanos = nowNanos + context.probeDelay().getNanos(nowNanos);
   }
 
   private void stopSearch() {
@@ -226,7 +223,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
     connections.closeStaleConnections(nowNanos);
-    long probeDelayNanos = probeDelay.getNanos(nowNanos);
+    long probeDelayNanos = context.probeDelay().getNanos(nowNanos);
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }

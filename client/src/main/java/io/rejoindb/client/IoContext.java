@@ -8,4 +8,5 @@ record IoContext(
     IoResources resources,
     ClientSettings settings,
     ClusterIdentity identity,
-    ProbeBudget probeBudget) {}
+    ProbeBudget probeBudget,
+    ProbeDelay probeDelay) {}

@@ -47,7 +47,13 @@ public final class RejoinClient implements AutoCloseable {
     EventLoop eventLoop = resources.getEventLoops().get(index);
     boolean hasLargeCalls = index >= ioThreadCount;
     return new Dispatcher(
-        new IoContext(eventLoop, resources, settings, identity, new ProbeBudget()),
+        new IoContext(
+            eventLoop,
+            resources,
+            settings,
+            identity,
+            new ProbeBudget(),
+            new ProbeDelay(System.nanoTime())),
         () ->
             new LoadShedder(
                 settings.maxQueuedCalls(), hasLargeCalls, unansweredCount, System.nanoTime()));

@@ -75,14 +75,14 @@ class GroupRouterTest {
             resources,
             new ClientSettings(List::of, null, null, Duration.ofSeconds(30), CAPACITY),
             new ClusterIdentity(null, List.of()),
-            new ProbeBudget());
+            new ProbeBudget(),
+            new ProbeDelay(nowNanos));
     return new GroupRouter(
         context,
         /* groupId= */ 0,
         /* groupCount= */ 1,
         new GroupLayout(0, HashSlots.SLOT_COUNT - 1, List.of()),
         new TopologyLoader(context, groups -> {}),
-        new ProbeDelay(nowNanos),
         shedder);
   }
 }
