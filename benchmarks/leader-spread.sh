@@ -32,7 +32,7 @@ run_on_hosts "$zone_hosts" kill
 run_on_hosts "$zone_hosts" start
 report_spread "A zone fails and returns"
 
-run_on_all rolling-restart --round-interval 15
+run_on_all rolling-restart --at "$(date +%s)" --round-interval 15
 report_spread "Rolling restart"
 
 run_on_all kill

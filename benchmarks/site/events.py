@@ -1,6 +1,7 @@
-"""One machine's share of each site-wide event. Machines agree through clocks and the seed alone."""
+"""One machine's share of each site-wide event. Machines agree through clocks, the seed and HTTP probes."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -9,7 +10,9 @@ from machine import draw_fraction, parse_name, read_addresses, run_for_each, sle
 
 # The end of a round is left free, so that its last restart is over before the next round begins.
 ACTIVE_SHARE_OF_ROUND = 0.8
-SAFE_TO_STOP_INTERVAL_SECONDS = 1
+RESTART_POLL_INTERVAL_SECONDS = 1
+START_TIME = re.compile(r"^rejoindb_process_start_time_seconds\S* (\S+)$", re.MULTILINE)
+GROUP_LABEL = re.compile(r'\bgroup="(\d+)"')
 
 
 def is_damaged(name, options):
@@ -53,17 +56,33 @@ def power_on(machine, options):
 
 
 def restart_in_rounds(machine, options):
-    """Restarts one member of every group in each round, and the witnesses after the last."""
-    group_size = 1 + max(index for _, group, index in map(parse_name, machine.addresses) if group is not None)
+    """Restarts one member of every group in each round, and the witnesses after the last.
+
+    The safe-to-stop probe reserves nothing, so a process also waits for those that precede it in its groups.
+    """
+    processes = {name: parse_name(name) for name in machine.addresses}
+    group_size = 1 + max(index for _, group, index in processes.values() if group is not None)
+    members_by_round = {
+        (group, (index + group) % group_size): name for name, (_, group, index) in processes.items() if group is not None
+    }
+    witnesses = sorted(name for name, (_, group, _) in processes.items() if group is None)
+
+    def plan_restart(name):
+        """Returns the time of the restart in rounds, and the processes that precede it."""
+        _, group, index = processes[name]
+        if group is None:
+            groups = fetch_groups(machine, name)
+            earlier_witnesses = [other for other in witnesses if other < name and groups & fetch_groups(machine, other)]
+            return group_size, [members_by_round[group, group_size - 1] for group in groups] + earlier_witnesses
+        round_index = (index + group) % group_size
+        delay = ACTIVE_SHARE_OF_ROUND * draw_fraction(options.seed, "delay", group)
+        return round_index + delay, [members_by_round[group, round_index - 1]] if round_index > 0 else []
 
     def restart_member(name):
-        _, group, index = parse_name(name)
-        if group is None:
-            round_number = group_size
-        else:
-            round_number = (index + group) % group_size + ACTIVE_SHARE_OF_ROUND * draw_fraction(options.seed, "delay", group)
+        round_number, predecessors = plan_restart(name)
         sleep_until(options.at + round_number * options.round_interval)
-        machine.wait_for_probe(name, "safe-to-stop", SAFE_TO_STOP_INTERVAL_SECONDS)
+        run_for_each(predecessors, lambda other: wait_until_restarted(machine, other, options.at))
+        machine.wait_for_probe(name, "safe-to-stop", RESTART_POLL_INTERVAL_SECONDS)
         is_killed = draw_fraction(options.seed, "kill", name) < options.killed_share
         machine.stop_process(name, signal.SIGKILL if is_killed else signal.SIGTERM)
         if is_damaged(name, options):
@@ -71,6 +90,20 @@ def restart_in_rounds(machine, options):
         wait_until_rejoined(machine, name)
 
     run_for_each(machine.list_names(), restart_member)
+
+
+def fetch_groups(machine, name):
+    machine.wait_for_probe(name, "ready", RESTART_POLL_INTERVAL_SECONDS)
+    metrics = machine.wait_for_page(name, "/metrics", RESTART_POLL_INTERVAL_SECONDS, GROUP_LABEL.search)
+    return set(map(int, GROUP_LABEL.findall(metrics)))
+
+
+def wait_until_restarted(machine, name, epoch_seconds):
+    """Waits until name, on any machine, is a ready process that started after epoch_seconds."""
+    machine.wait_for_page(
+        name, "/metrics", RESTART_POLL_INTERVAL_SECONDS, lambda page: float(START_TIME.search(page)[1]) > epoch_seconds
+    )
+    machine.wait_for_probe(name, "ready", RESTART_POLL_INTERVAL_SECONDS)
 
 
 def rejoin_empty(machine, options):

@@ -10,6 +10,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from http.client import HTTPException
 from pathlib import Path
 
 HTTP_PORT_OFFSET = 2
@@ -133,12 +134,18 @@ class Machine:
         with HTTP.open(f"http://{host}:{port + HTTP_PORT_OFFSET}{path}", timeout=5) as response:
             return response.read().decode()
 
-    def wait_for_probe(self, name, probe, interval_seconds=PROBE_INTERVAL_SECONDS):
+    def wait_for_page(self, name, path, interval_seconds, is_expected=lambda page: True):
         deadline = time.monotonic() + PROBE_TIMEOUT_SECONDS
         while True:
+            failure = None
             try:
-                return self.fetch_page(name, f"/probes/{probe}")
-            except OSError as error:
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"the probe {probe} of {name} still fails") from error
-                time.sleep(interval_seconds)
+                if is_expected(page := self.fetch_page(name, path)):
+                    return page
+            except (OSError, HTTPException) as error:
+                failure = error
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{path} of {name} is not as expected after {PROBE_TIMEOUT_SECONDS} s") from failure
+            time.sleep(interval_seconds)
+
+    def wait_for_probe(self, name, probe, interval_seconds=PROBE_INTERVAL_SECONDS):
+        self.wait_for_page(name, f"/probes/{probe}", interval_seconds)

@@ -8,6 +8,7 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
@@ -15,12 +16,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the events of {@code benchmarks/site} on one group and its witness. */
 class SiteScriptsTest {
   private static final Path SCRIPTS = Cli.ROOT.resolve("benchmarks/site");
+  private static final ClusterLayout LAYOUT = Clusters.createLayout(1, 1);
 
   /** Damages exactly one member of five. This seed rolls it back instead of emptying it. */
   private static final String DAMAGE_OPTIONS = " --seed 0 --damaged-share 0.2";
@@ -33,7 +36,7 @@ class SiteScriptsTest {
   @Test
   void eventsHaveTheirEffectsAndKeepTheData() throws Exception {
     ExternalPrograms.requireOnPath("python3");
-    cluster = clusters.create(Clusters.createLayout(1, 1), 0, Clusters.STABLE_LEADER);
+    cluster = clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER);
     stateDirectory = clusters.createDirectory();
     clusters.closeLater(() -> runCommand("kill"));
 
@@ -63,10 +66,20 @@ class SiteScriptsTest {
         .isGreaterThanOrEqualTo(8);
   }
 
+  /** With an interval of 0 every round is late, and only the wait for a predecessor orders them. */
   private void verifyRollingRestart() throws Exception {
     assertActions(
-        "rolling-restart --round-interval 3 --killed-share 0.3" + DAMAGE_OPTIONS,
+        "rolling-restart --round-interval 0 --killed-share 0.3" + DAMAGE_OPTIONS,
         "{SIGTERM: 4, SIGKILL: 2, roll-back: 1, start: 6, ready: 6}");
+
+    assertThat(Files.readAllLines(getActionLog()))
+        .map(line -> line.split(" ", -1))
+        .filteredOn(fields -> fields[1].matches("SIGTERM|SIGKILL|start"))
+        .map(fields -> fields[2])
+        .containsExactlyElementsOf(
+            LAYOUT.getAllProcesses().stream()
+                .flatMap(name -> Stream.of(name.value(), name.value()))
+                .toList());
   }
 
   private void verifyEmptyRejoin() throws Exception {

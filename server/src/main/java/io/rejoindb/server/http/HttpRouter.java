@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 final class HttpRouter {
   private static final String AUDIT_EVENT_KIND = "ADMINISTRATOR_ACTION";
 
+  private final Instant startTime = Instant.now();
   private final NodeHandle node;
   private final NodeInspector inspector;
   private final Probes probes;
@@ -96,7 +97,7 @@ final class HttpRouter {
                   HttpResult.ofJson(
                       Digests.requestDigest(node.findRecordService(), call.findIndex())));
       case Endpoints.METRICS ->
-          Metrics.format(inspector.getStatus(), node.getConnector(), metricSources);
+          Metrics.format(inspector.getStatus(), startTime, node.getConnector(), metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
       case Endpoints.READY_PROBE -> probes.checkReady();
       case Endpoints.SAFE_TO_STOP_PROBE -> probes.checkSafeToStop();

@@ -33,10 +33,11 @@ final class MetricSet {
   }
 
   /** May be called for one name with several label sets. */
-  void addGauge(String name, String help, Labels labels, long value) {
+  void addGauge(String name, String help, Labels labels, Number value) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
-        .dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value((double) value).build());
+        .dataPoint(
+            GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
   }
 
   void addCounter(String name, String help, Labels labels, Number value) {

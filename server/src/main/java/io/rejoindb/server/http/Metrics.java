@@ -19,6 +19,7 @@ import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +31,8 @@ final class Metrics {
 
   private Metrics() {}
 
-  static HttpResult format(ProcessStatus status, PeerTransport transport, MetricSources sources) {
+  static HttpResult format(
+      ProcessStatus status, Instant startTime, PeerTransport transport, MetricSources sources) {
     Metrics metrics = new Metrics();
     Labels labels = Labels.of("member", status.name().value());
     for (ProcessStatus.State state : ProcessStatus.State.values()) {
@@ -40,6 +42,11 @@ final class Metrics {
           labels.add("state", state.name().toLowerCase(Locale.ROOT)),
           state == status.state());
     }
+    metrics.samples.addGauge(
+        "process_start_time_seconds",
+        "When the process had read its configuration, since the epoch.",
+        labels,
+        startTime.toEpochMilli() / 1e3);
     for (ProcessStatus.Core core : status.cores()) {
       metrics.addCore(labels.add("group", core.group().toString()), core.status());
     }
