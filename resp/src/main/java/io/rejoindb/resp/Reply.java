@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +99,7 @@ public sealed interface Reply {
   record EncodedMap(int pairCount, byte[] elements, int length) implements Reply {
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      boolean isResp3 = version == RespVersion.RESP3;
-      RespEncoder.writeHeader(out, isResp3 ? '%' : '*', isResp3 ? pairCount : 2L * pairCount);
+      RespEncoder.writeMapHeader(out, pairCount, version);
       out.writeBytes(elements, 0, length);
     }
   }
@@ -195,7 +195,8 @@ public sealed interface Reply {
   record Array(List<Reply> elements) implements Reply {
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      encodeAggregate(out, version, '*', elements.size(), elements);
+      RespEncoder.writeArrayHeader(out, elements.size());
+      encodeElements(out, version, elements);
     }
   }
 
@@ -203,23 +204,26 @@ public sealed interface Reply {
   record Set(List<Reply> elements) implements Reply {
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      char type = version == RespVersion.RESP3 ? '~' : '*';
-      encodeAggregate(out, version, type, elements.size(), elements);
+      RespEncoder.writeHeader(out, version == RespVersion.RESP3 ? '~' : '*', elements.size());
+      encodeElements(out, version, elements);
     }
   }
 
   /** Alternating first and second elements. An array of pairs in RESP3, a flat one in RESP2. */
   record Pairs(List<Reply> elements) implements Reply {
+    /** Returns the array that stands for this reply in {@code version}. */
+    public Reply toArray(RespVersion version) {
+      return version == RespVersion.RESP3
+          ? array(
+              IntStream.range(0, elements.size() / 2)
+                  .mapToObj(index -> array(elements.subList(2 * index, 2 * index + 2)))
+                  .toList())
+          : array(elements);
+    }
+
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      if (version != RespVersion.RESP3) {
-        encodeAggregate(out, version, '*', elements.size(), elements);
-        return;
-      }
-      RespEncoder.writeHeader(out, '*', elements.size() / 2);
-      for (int index = 0; index < elements.size(); index += 2) {
-        encodeAggregate(out, version, '*', 2, elements.subList(index, index + 2));
-      }
+      toArray(version).encode(out, version);
     }
   }
 
@@ -233,11 +237,8 @@ public sealed interface Reply {
 
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      if (version == RespVersion.RESP3) {
-        encodeAggregate(out, version, '%', keysAndValues.size() / 2, keysAndValues);
-      } else {
-        encodeAggregate(out, version, '*', keysAndValues.size(), keysAndValues);
-      }
+      RespEncoder.writeMapHeader(out, keysAndValues.size() / 2, version);
+      encodeElements(out, version, keysAndValues);
     }
   }
 
@@ -247,9 +248,7 @@ public sealed interface Reply {
     return ByteBufUtil.getBytes(out);
   }
 
-  private static void encodeAggregate(
-      ByteBuf out, RespVersion version, char type, int count, List<Reply> elements) {
-    RespEncoder.writeHeader(out, type, count);
+  private static void encodeElements(ByteBuf out, RespVersion version, List<Reply> elements) {
     for (Reply element : elements) {
       element.encode(out, version);
     }

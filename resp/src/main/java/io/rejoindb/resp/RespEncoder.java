@@ -24,6 +24,12 @@ public final class RespEncoder {
     writeHeader(out, '*', elementCount);
   }
 
+  /** Appends the header of a map. The caller appends {@code pairCount} keys and values next. */
+  public static void writeMapHeader(ByteBuf out, int pairCount, RespVersion version) {
+    boolean isResp3 = version == RespVersion.RESP3;
+    writeHeader(out, isResp3 ? '%' : '*', isResp3 ? pairCount : 2L * pairCount);
+  }
+
   /** Appends a bulk string. */
   public static void writeBulk(ByteBuf out, byte[] bytes) {
     writeBulk(out, '$', bytes, 0, bytes.length);

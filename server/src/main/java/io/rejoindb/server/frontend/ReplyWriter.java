@@ -118,15 +118,20 @@ final class ReplyWriter {
     writeOpenChunk();
   }
 
-  /** Splits arrays and large values: a buffer that grew to hold them would not be pooled. */
+  /** Splits aggregates and large values: Netty copies a large buffer for every 4 MiB of growth. */
   private void encodeReply(Reply reply, RespVersion version) {
-    if (reply instanceof Reply.Array array) {
-      RespEncoder.writeArrayHeader(getOpenChunk(), array.elements().size());
-      array.elements().forEach(element -> encodeReply(element, version));
-    } else if (reply instanceof Reply.Bulk bulk && bulk.length() > MAX_CHUNK_CAPACITY) {
-      encodeLargeBulk(bulk);
-    } else {
-      reply.encode(getOpenChunk(), version);
+    switch (reply) {
+      case Reply.Array(var elements) -> {
+        RespEncoder.writeArrayHeader(getOpenChunk(), elements.size());
+        elements.forEach(element -> encodeReply(element, version));
+      }
+      case Reply.Map(var keysAndValues) -> {
+        RespEncoder.writeMapHeader(getOpenChunk(), keysAndValues.size() / 2, version);
+        keysAndValues.forEach(element -> encodeReply(element, version));
+      }
+      case Reply.Pairs pairs -> encodeReply(pairs.toArray(version), version);
+      case Reply.Bulk bulk when bulk.length() > MAX_CHUNK_CAPACITY -> encodeLargeBulk(bulk);
+      default -> reply.encode(getOpenChunk(), version);
     }
     if (openChunk != null && openChunk.readableBytes() >= FULL_CHUNK_BYTES) {
       writeOpenChunk();
