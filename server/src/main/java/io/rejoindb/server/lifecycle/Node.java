@@ -59,6 +59,7 @@ final class Node implements NodeHandle {
   private final CoreHost coreHost;
   private volatile @Nullable RecordService recordService;
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
+  private volatile @Nullable String diskFullReason;
 
   /** Reads the configuration, and throws {@link ConfigException} if it is invalid. */
   Node(ServerOptions options, Signals signals, EventLog eventLog) {
@@ -164,6 +165,14 @@ final class Node implements NodeHandle {
     }
   }
 
+  /** Records why the open volume waits for space. It may do so before the phase is RUNNING. */
+  void setDiskFullReason(@Nullable String reason) {
+    diskFullReason = reason;
+    if (reason != null) {
+      logEvent(LifecycleEvent.DISK_FULL, reason);
+    }
+  }
+
   /** Logs an event about the whole process. */
   void logEvent(LifecycleEvent event, String detail) {
     eventLog.logEvent(options.kind() == MemberKind.DATA ? groups.getFirst() : null, event, detail);
@@ -232,7 +241,11 @@ final class Node implements NodeHandle {
 
   @Override
   public NodeState getState() {
-    return state;
+    NodeState current = state;
+    String reason = diskFullReason;
+    return reason != null && current.phase() == NodeState.Phase.RUNNING
+        ? new NodeState(NodeState.Phase.DISK_FULL, reason)
+        : current;
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.rejoindb.server.lifecycle;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
-import io.rejoindb.server.node.NodeState.Phase;
 import io.rejoindb.server.volume.StorageListener;
 import io.rejoindb.storage.disk.CorruptDataException;
 import java.io.IOException;
@@ -32,12 +31,7 @@ record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
 
   @Override
   public void onDiskFullChanged(@Nullable String reason) {
-    Phase phase = node.getState().phase();
-    if (reason != null && (phase == Phase.RUNNING || phase == Phase.DISK_FULL)) {
-      node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, reason);
-    } else if (reason == null && phase == Phase.DISK_FULL) {
-      node.setState(Phase.RUNNING, "");
-    }
+    node.setDiskFullReason(reason);
   }
 
   @Override

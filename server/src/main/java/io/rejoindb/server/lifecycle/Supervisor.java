@@ -112,6 +112,7 @@ final class Supervisor {
   }
 
   private Signal runOnVolume(LocalDisk disk) throws IOException, InterruptedException {
+    node.setDiskFullReason(null);
     try (Member.OpenVolume volume = member.openVolume(disk)) {
       Signal signal;
       try {
