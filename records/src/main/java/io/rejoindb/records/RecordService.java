@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.store.DigestStatus;
 import io.rejoindb.records.store.EntryPayload;
@@ -95,6 +96,11 @@ public final class RecordService {
   public RecordPipeline openPipeline(
       Executor connectionExecutor, RecordPipeline.Listener listener) {
     return new RecordPipeline(this, connectionExecutor, listener);
+  }
+
+  /** Confirms leadership and the commit index, for a caller that reads no record. */
+  public void confirmRead(ServingSession session, ReadCallback callback) {
+    port.confirmRead(session, callback);
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +13,6 @@ public interface LocalReplica {
 
   /** Runs {@code listener} after each change of {@link #findSession}, and possibly more often. */
   void addSessionListener(Runnable listener);
-
-  void confirmRead(ServingSession session, ReadCallback callback);
 
   /** Returns the highest position that this process knows to be committed. It never fails. */
   CompletableFuture<Optional<Watermark>> fetchWatermark();

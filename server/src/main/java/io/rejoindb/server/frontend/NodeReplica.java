@@ -4,7 +4,6 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.node.NodeHandle;
@@ -22,20 +21,6 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   @Override
   public void addSessionListener(Runnable listener) {
     node.addViewListener(_ -> listener.run());
-  }
-
-  @Override
-  public void confirmRead(ServingSession session, ReadCallback callback) {
-    node.callCore(
-            group,
-            replica -> {
-              replica.confirmRead(session, callback);
-              return true;
-            })
-        .exceptionally(_ -> {
-          callback.onRejected();
-          return false;
-        });
   }
 
   @Override

@@ -229,7 +229,7 @@ final class RequestRouter implements RecordPipeline.Listener {
     ClientWatermark watermark = client.unverifiedWatermark;
     if (session != null && watermark != null && !isSubmissionPaused) {
       isSubmissionPaused = true;
-      context.replica().confirmRead(session, new WatermarkCheck(session, watermark));
+      context.records().confirmRead(session, new WatermarkCheck(session, watermark));
     }
     if (holdTimer == null) {
       loop.getMetrics().addCount(FrontendCounter.HOLDS, session == null ? 1 : 0);
