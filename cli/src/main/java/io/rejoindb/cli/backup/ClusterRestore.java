@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.storage.ImageImport;
 import io.rejoindb.storage.StorageOptions;
@@ -138,9 +139,7 @@ public final class ClusterRestore {
         new LogPosition(group.position().term().next(), group.position().index().next());
     MembershipEntry membership = new MembershipEntry(position, new Membership(seats));
     DurableState state =
-        DurableState.EMPTY
-            .withHistory(History.createInitial(HistoryId.draw(random)))
-            .withVote(position.term(), null);
+        DurableState.EMPTY.withHistory(createHistory(group)).withVote(position.term(), null);
     for (Seat seat : dataSeats) {
       VolumeOwner owner = new VolumeOwner(config.getClusterId(), group.group(), seat.name());
       try (LocalDisk disk =
@@ -156,6 +155,14 @@ public final class ClusterRestore {
         volume.saveState(state.withNewGeneration(requireNonNull(seat.generation()).id()));
       }
     }
+  }
+
+  /** From a lower epoch, a forced recovery would reuse the versions of the writes that it loses. */
+  private History createHistory(GroupBackup group) throws IOException {
+    int epoch =
+        VersionEpochs.readEpoch(
+            repository.getDisk(), BackupRepository.getGroupDirectory(backupName, group.group()));
+    return History.createInitial(HistoryId.draw(random)).advanceToEpoch(epoch, random);
   }
 
   private void installCheckpoint(Volume volume, GroupBackup group) throws IOException {

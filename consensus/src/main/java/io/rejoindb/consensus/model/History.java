@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.model;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** A history id with the histories that {@code force-recover} replaced by it, oldest first. */
@@ -20,6 +21,15 @@ public record History(HistoryId id, List<HistoryId> ancestors) {
 
   public History createSuccessor(HistoryId successorId) {
     return new History(successorId, Stream.concat(ancestors.stream(), Stream.of(id)).toList());
+  }
+
+  /** Returns a new descendant of {@code targetEpoch}, or this history if it has reached that. */
+  public History advanceToEpoch(int targetEpoch, RandomGenerator random) {
+    History history = this;
+    while (history.epoch() < targetEpoch) {
+      history = history.createSuccessor(HistoryId.draw(random));
+    }
+    return history;
   }
 
   public boolean isSuccessorOf(History other) {

@@ -1,7 +1,6 @@
 package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -57,10 +56,7 @@ final class ForcedRecovery {
 
   /** Moves this volume to a successor history of {@code epoch}, and returns a description. */
   private String startHistory(Evidence evidence, int epoch) {
-    History successor = evidence.getHistory();
-    while (successor.epoch() < epoch) {
-      successor = successor.createSuccessor(HistoryId.draw(context.ports.random()));
-    }
+    History successor = evidence.getHistory().advanceToEpoch(epoch, context.ports.random());
     context.resetRoles();
     context.state.update(context.state.getCurrent().withHistory(successor));
     String detail =

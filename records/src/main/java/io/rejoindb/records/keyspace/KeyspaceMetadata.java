@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.store.RowReader;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The mutable content of the metadata row, which every log entry rewrites. */
 final class KeyspaceMetadata {
@@ -20,8 +21,11 @@ final class KeyspaceMetadata {
   long tokenGenerationBytes;
 
   static KeyspaceMetadata read(RowReader rows) {
+    return decode(rows.getValue(RowKeys.METADATA));
+  }
+
+  static KeyspaceMetadata decode(byte @Nullable [] row) {
     KeyspaceMetadata metadata = new KeyspaceMetadata();
-    byte[] row = rows.getValue(RowKeys.METADATA);
     if (row != null) {
       ByteBuffer source = ByteBuffer.wrap(row);
       metadata.keyCount = source.getLong();

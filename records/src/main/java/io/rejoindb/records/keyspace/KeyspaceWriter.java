@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  * wrote, and collects the effects of commands for the next log entry. Confined to one thread.
  */
 public final class KeyspaceWriter extends KeyspaceReader {
-  /**
-   * A history starts its versions at its epoch shifted by this many bits. That leaves 11 years at
-   * 200,000 writes per second to each epoch, and 128 epochs below 2^53.
-   */
-  private static final int EPOCH_SHIFT = 46;
-
   /** Up to this many field rows are deleted one by one: range tombstones slow RocksDB's reads. */
   private static final int MAX_POINT_DELETION_COUNT = 256;
 
@@ -53,7 +47,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
-    metadata.lastVersion = Math.max(metadata.lastVersion, epoch << EPOCH_SHIFT);
+    metadata.lastVersion = Math.max(metadata.lastVersion, VersionEpochs.getBaseVersion(epoch));
   }
 
   /**

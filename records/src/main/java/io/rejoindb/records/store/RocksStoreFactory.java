@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -118,6 +119,19 @@ public final class RocksStoreFactory implements StateStore.Factory {
         }
       }
       return AppliedStateRow.read(database, readOptions).state();
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
+  }
+
+  /** Returns a row of the closed store in {@code directory}, which it does not modify. */
+  public static byte @Nullable [] readRow(LocalDisk disk, String directory, RowKey key)
+      throws IOException {
+    RocksDB.loadLibrary();
+    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+        RocksDB database =
+            RocksDB.openReadOnly(options.getOptions(), disk.resolve(directory).toString())) {
+      return database.get(key.bytes());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }

@@ -1,0 +1,96 @@
+package io.rejoindb.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.cli.backup.BackupManifest.BackupFile;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.VolumeInspector;
+import io.rejoindb.storage.VolumeReport;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.image.ImageFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterRestoreTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 1, 3, 0);
+  private static final GroupId GROUP = new GroupId(0);
+  private static final LogPosition POSITION = new LogPosition(new Term(1), new LogIndex(1));
+
+  @TempDir Path backups;
+  @TempDir Path targets;
+
+  /** From a lower epoch, a later forced recovery would reuse the versions of the lost writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void theNewHistoryContinuesInTheEpochOfTheRecordVersions(int epoch) throws IOException {
+    createBackup(epoch);
+
+    // The second restore verifies that the first has not modified the backup.
+    for (Path target : List.of(targets.resolve("first"), targets.resolve("second"))) {
+      ClusterRestore.restoreCluster(backups, target, null, Ports.DEFAULT_BASE_PORT, _ -> {});
+
+      try (LocalDisk disk = LocalDisk.lock(target.resolve("volumes/orders-0-0"))) {
+        VolumeReport report =
+            VolumeInspector.inspectVolume(
+                disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+        assertThat(report.states().get(GROUP).history().epoch()).isEqualTo(epoch);
+      }
+    }
+  }
+
+  private void createBackup(int epoch) throws IOException {
+    try (BackupRepository repository = new BackupRepository(backups)) {
+      String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, GROUP);
+      repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+      writeCheckpoint(repository.getDisk(), directory, epoch);
+      List<BackupFile> files = new ArrayList<>();
+      for (ImageFile file : ImageFile.listFiles(repository.getDisk(), directory)) {
+        String sha256 = repository.computeSha256(Disk.join(directory, file.name()));
+        files.add(new BackupFile(file.name(), file.sizeBytes(), sha256));
+      }
+      HistoryId historyId = new HistoryId(UUID.randomUUID());
+      GroupBackup group =
+          new GroupBackup(GROUP, LAYOUT.getMemberName(GROUP, 0), historyId, POSITION, 0, files);
+      ClusterId clusterId = new ClusterId(UUID.randomUUID());
+      repository.commitPartial(
+          new BackupManifest(
+              BackupManifest.FORMAT, clusterId, LAYOUT, Instant.EPOCH, List.of(group)));
+    }
+  }
+
+  private static void writeCheckpoint(LocalDisk disk, String directory, int epoch)
+      throws IOException {
+    disk.createDirectory("store");
+    try (var store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, "store")) {
+      var keyspace =
+          new KeyspaceWriter(new RowOverlay(store.getLatestRows()), epoch, TokenPolicy.DEFAULT);
+      keyspace.putString(new byte[] {'k'}, null, new byte[] {'v'}, StoredRecord.NO_EXPIRY);
+      store.apply(List.of(new DataEntry(POSITION, keyspace.sealEntry())));
+      store.checkpoint(directory);
+    }
+  }
+}
