@@ -231,7 +231,8 @@ final class Call<T> implements Request {
     }
     try {
       notification.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
+      // The caller may be iterating over other calls, which would otherwise never complete.
       LOGGER.log(Level.WARNING, "the callback of " + command + " threw an exception", e);
     }
   }

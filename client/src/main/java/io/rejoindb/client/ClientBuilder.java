@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public final class ClientBuilder {
 
   /** Pins the cluster id. By default the client pins the id of the first seed that answers. */
   public ClientBuilder clusterId(String clusterId) {
-    this.clusterId = clusterId;
+    this.clusterId = clusterId.strip().toLowerCase(Locale.ROOT);
     return this;
   }
 

@@ -9,6 +9,7 @@ import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -255,6 +256,32 @@ class RejoinClientTest {
     }
 
     assertThat(listServers()).allMatch(server -> server.dataRequests.isEmpty());
+  }
+
+  @Test
+  void anErrorFromOneCallbackDoesNotPreventTheOthers() throws InterruptedException {
+    client.execute(WRITE);
+    first.isSilent = true;
+    submitWrite(
+        client,
+        () -> {
+          throw new AssertionError("thrown by the callback");
+        });
+    CompletableFuture<Long> later = client.submit(WRITE);
+    waitUntil(() -> first.dataRequests.size() >= 3);
+
+    client.close();
+
+    assertThat(later).isCompletedExceptionally();
+  }
+
+  @Test
+  void ignoresLetterCaseAndSurroundingWhitespaceInTheClusterId() {
+    String clusterId = " " + first.clusterId.toUpperCase(Locale.ROOT) + "\n";
+
+    try (RejoinClient pinned = createBuilder().clusterId(clusterId).build()) {
+      assertThat(pinned.execute(WRITE)).isOne();
+    }
   }
 
   @Test
