@@ -12,6 +12,7 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
@@ -92,7 +93,7 @@ public final class RollingRestart {
       }
       try {
         restartMember(member);
-      } catch (AdminException e) {
+      } catch (AdminException | ConfigException e) {
         failures.add(member.name() + ": " + e.getMessage());
       }
     }

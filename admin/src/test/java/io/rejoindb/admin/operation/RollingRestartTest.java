@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Role;
@@ -54,6 +55,21 @@ class RollingRestartTest {
     assertThat(hookCalls).containsExactly("orders-0-1");
     assertThat(result.restarted()).isEmpty();
     assertThat(result.failures()).singleElement().asString().contains("orders-0-1: timed out");
+  }
+
+  @Test
+  void stopsAndReportsItsProgressIfTheAddressFileBecomesInvalid() {
+    cluster.onObserve =
+        _ -> {
+          if (hookCalls.size() == 2) {
+            throw new ConfigException("addresses:3: expected NAME HOST:PORT");
+          }
+        };
+
+    RollingRestart.Result result = runRestart(this::restartAndAdmit);
+
+    assertThat(result.restarted()).containsExactly(new MemberName("orders-0-1"));
+    assertThat(result.failures()).singleElement().asString().startsWith("orders-0-2: addresses:3");
   }
 
   @Test
