@@ -3,6 +3,7 @@ package io.rejoindb.cli;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.operation.ForcedRecovery.Outcome;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
@@ -23,7 +24,6 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ForceRecoverCommand implements Callable<Integer> {
-  record Outcome(GroupId group, String detail) {}
 
   record Result(List<Outcome> groups) {}
 
@@ -65,11 +65,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
       throw new AdminException(
           "no group reports that it needs a forced recovery; see status, or name one with --group");
     }
-    List<Outcome> outcomes = new ArrayList<>();
-    for (GroupId group : selectedGroups) {
-      report.printProgress("Recovering group " + group);
-      outcomes.add(new Outcome(group, recovery.recoverGroup(group, report.createPoller(timeout))));
-    }
+    List<Outcome> outcomes = recovery.recoverGroups(selectedGroups, timeout, report::printProgress);
     report.printReport(
         new Result(outcomes),
         outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")));

@@ -10,10 +10,17 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** {@code force-recover} (protocol rule 5): starts a new history from the best surviving log. */
 public final class ForcedRecovery {
+  /** What was done to one group, in a sentence or two. */
+  public record Outcome(GroupId group, String detail) {}
+
   private final AdminClient client;
 
   public ForcedRecovery(AdminClient client) {
@@ -31,11 +38,28 @@ public final class ForcedRecovery {
   }
 
   /**
-   * Recovers {@code group}, which may lose acknowledged writes, and waits until it serves.
+   * Recovers each of {@code groups}, which may lose acknowledged writes, and waits until it serves.
    *
-   * @return a sentence that says what was done
+   * @throws AdminException at the first failure, with the outcomes of the groups before it
    */
-  public String recoverGroup(GroupId group, Poller poller) {
+  public List<Outcome> recoverGroups(
+      List<GroupId> groups, Duration groupTimeout, Consumer<String> progress) {
+    List<Outcome> outcomes = new ArrayList<>();
+    try {
+      for (GroupId group : groups) {
+        progress.accept("Recovering group " + group);
+        outcomes.add(new Outcome(group, recoverGroup(group, new Poller(groupTimeout, progress))));
+      }
+      return outcomes;
+    } catch (AdminException failure) {
+      // A second run finds those groups available, and cannot report what they have lost.
+      String earlierDetails =
+          outcomes.stream().map(outcome -> "\n" + outcome.detail()).collect(Collectors.joining());
+      throw new AdminException(failure.getMessage() + earlierDetails, failure);
+    }
+  }
+
+  private String recoverGroup(GroupId group, Poller poller) {
     while (true) {
       GroupView view = client.observeGroup(group);
       if (view.findLeader().isPresent()) {

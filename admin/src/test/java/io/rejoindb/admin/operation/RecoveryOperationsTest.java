@@ -71,7 +71,7 @@ class RecoveryOperationsTest {
     cluster.getProcess("orders-0-3").lastIndex++;
 
     new ForcedRecovery(cluster.client)
-        .recoverGroup(GROUP, FakeCluster.createPoller(Duration.ofSeconds(30)));
+        .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
 
     assertThat(cluster.sentActions)
         .extracting(sent -> sent.target().value())
@@ -79,11 +79,25 @@ class RecoveryOperationsTest {
   }
 
   @Test
+  void reportsTheLossOfEarlierGroupsIfALaterForcedRecoveryFails() {
+    cluster.acceptsAction = sent -> sent.group().equals(GROUP);
+    ForcedRecovery recovery = new ForcedRecovery(cluster.client);
+
+    assertThatThrownBy(
+            () -> recovery.recoverGroups(List.of(GROUP, new GroupId(1)), Duration.ZERO, _ -> {}))
+        .hasMessageContainingAll("scripted rejection", "Group 0 serves a new history");
+  }
+
+  @Test
   void leavesServingAndMerelyWaitingGroupsAlone() {
     ForcedRecovery recovery = new ForcedRecovery(cluster.client);
 
     assertThat(recovery.findEligibleGroups()).isEmpty();
-    assertThat(recovery.recoverGroup(new GroupId(2), FakeCluster.createPoller(Duration.ZERO)))
+    assertThat(
+            recovery
+                .recoverGroups(List.of(new GroupId(2)), Duration.ZERO, _ -> {})
+                .getFirst()
+                .detail())
         .contains("nothing was changed");
     assertThat(cluster.sentActions).isEmpty();
   }

@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import static io.rejoindb.server.lifecycle.InProcessCluster.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -149,7 +148,8 @@ class ServerProcessTest {
     cluster.startAll();
     cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
 
-    new ForcedRecovery(cluster.getAdmin()).recoverGroup(GROUP, InProcessCluster.createPoller());
+    new ForcedRecovery(cluster.getAdmin())
+        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
 
     cluster.awaitGroup(GroupStatus::healthy);
     cluster.getRun("t-witness-0").awaitEvent(LifecycleEvent.HISTORY_REPLACED);
