@@ -9,7 +9,6 @@ import io.rejoindb.server.transport.Credentials;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
-import io.rejoindb.server.transport.TlsSecurity;
 import io.rejoindb.server.transport.TransportSecurity;
 import io.rejoindb.server.volume.FrameConnection;
 import io.rejoindb.server.volume.RemoteImage;
@@ -37,11 +36,7 @@ final class ImageClient implements AutoCloseable {
             self,
             config.getSecrets().readClusterSecret(),
             new SecureRandom());
-    TransportSecurity security =
-        config
-            .findTlsFiles()
-            .<TransportSecurity>map(TlsSecurity::new)
-            .orElse(TransportSecurity.PLAINTEXT);
+    TransportSecurity security = TransportSecurity.create(config);
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
   }
 

@@ -1,9 +1,11 @@
 package io.rejoindb.consensus.status;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,4 +25,11 @@ public record ReplicaStatus(
     boolean serving,
     @Nullable LeaderHint leader,
     List<FollowerStatus> followers,
-    @Nullable RecoveryObstacle obstacle) {}
+    @Nullable RecoveryObstacle obstacle) {
+
+  /** Returns the commit position with its history, or null while the volume has none. */
+  public @Nullable Watermark findWatermark() {
+    History history = report.history();
+    return history == null ? null : new Watermark(history.id(), history.epoch(), commitPosition);
+  }
+}

@@ -2,10 +2,8 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.node.NodeHandle;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +24,7 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   @Override
   public CompletableFuture<Optional<Watermark>> fetchWatermark() {
     return node.callCore(group, Replica::getStatus)
-        .thenApply(NodeReplica::findWatermark)
+        .thenApply(status -> Optional.ofNullable(status.findWatermark()))
         .exceptionally(_ -> Optional.empty());
   }
 
@@ -41,12 +39,5 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
       case REFUSED -> "has refused its volume";
       case STOPPING -> "is shutting down";
     };
-  }
-
-  private static Optional<Watermark> findWatermark(ReplicaStatus status) {
-    History history = status.report().history();
-    return history == null
-        ? Optional.empty()
-        : Optional.of(new Watermark(history.id(), history.epoch(), status.commitPosition()));
   }
 }

@@ -1,6 +1,5 @@
 package io.rejoindb.server.gossip;
 
-import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
@@ -23,12 +22,9 @@ public record OwnStatus(@Nullable Watermark watermark, Term term, List<Seat> ser
     if (status == null) {
       return NONE;
     }
-    History history = status.report().history();
     MembershipEntry membership = status.membership();
     return new OwnStatus(
-        history == null
-            ? null
-            : new Watermark(history.id(), history.epoch(), status.commitPosition()),
+        status.findWatermark(),
         status.report().term(),
         status.serving() && membership != null ? membership.membership().seats() : List.of());
   }

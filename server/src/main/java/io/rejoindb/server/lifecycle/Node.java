@@ -26,7 +26,6 @@ import io.rejoindb.server.transport.Credentials;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
-import io.rejoindb.server.transport.TlsSecurity;
 import io.rejoindb.server.transport.TransportSecurity;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -83,11 +82,7 @@ final class Node implements NodeHandle {
     UUID instanceId = new UUID(random.nextLong(), random.nextLong());
     ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
     byte[] secret = config.getSecrets().readClusterSecret();
-    security =
-        config
-            .findTlsFiles()
-            .<TransportSecurity>map(TlsSecurity::new)
-            .orElse(TransportSecurity.PLAINTEXT);
+    security = TransportSecurity.create(config);
     Credentials credentials = new Credentials(config.getClusterId(), self, secret, random);
     eventLoop = startedLoop.join();
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);

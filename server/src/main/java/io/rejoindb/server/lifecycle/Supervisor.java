@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Report;
@@ -12,7 +13,6 @@ import io.rejoindb.storage.disk.VolumeLockedException;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRefusedException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,9 +77,7 @@ final class Supervisor {
     Path parent = directory.getParent();
     if (parent != null && Files.notExists(directory)) {
       Files.createDirectories(directory);
-      try (FileChannel parentDirectory = FileChannel.open(parent)) {
-        parentDirectory.force(true);
-      }
+      TextFiles.syncDirectory(parent);
     }
   }
 

@@ -1,11 +1,17 @@
 package io.rejoindb.server.transport;
 
 import io.netty.channel.Channel;
+import io.rejoindb.config.ClusterConfig;
 import java.io.IOException;
 
 /** The encryption of a process's connections. The defaults leave them in plain text. */
 public interface TransportSecurity {
   TransportSecurity PLAINTEXT = new TransportSecurity() {};
+
+  /** Returns the encryption that {@code config} selects. */
+  static TransportSecurity create(ClusterConfig config) {
+    return config.findTlsFiles().<TransportSecurity>map(TlsSecurity::new).orElse(PLAINTEXT);
+  }
 
   /** Puts the server side of the encryption first in the pipeline of a new inbound channel. */
   default void secureInbound(Channel channel) {}
