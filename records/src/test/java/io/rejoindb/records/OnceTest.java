@@ -44,6 +44,25 @@ class OnceTest extends ServingFixture {
     assertThat(client.call(transaction)).isEqualTo("[1 [1 {f v}]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HRANDFIELD a 2 WITHVALUES",
+        "HRANDFIELD a 2",
+        "HRANDFIELD a 2 INVALID",
+        "RJ.TXN a DO 4 HMGET a f g DO 4 HRANDFIELD a -3 WITHVALUES",
+        "RJ.TXN a IF a MISSING DO 4 HRANDFIELD a 2 WITHVALUES",
+        "RJ.TXN a INVALID"
+      })
+  void retryGetsTheSameBytesInEachProtocolVersion(String command) {
+    client.call("HSET a f 1 g 2");
+    byte[][] words = splitWords("RJ.ONCE a t " + command);
+    Reply expected = Reply.preEncode(client.execute(words));
+    assertThat(Reply.preEncode(client.execute(words)))
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
+  }
+
   @Test
   void storedRepliesCountAgainstTheWriteLimitOfATransaction() {
     client.call("SETRANGE a 8000000 x");

@@ -14,6 +14,7 @@ import java.util.function.Function;
 
 /** The commands that list the fields of a hash. */
 final class HashScanCommands {
+  private static final String HRANDFIELD = "hrandfield";
   private static final long MAX_RANDOM_COUNT = 1 << 20;
 
   /** A hash that has more fields than this, and than are asked for, is sampled by a seek. */
@@ -28,7 +29,7 @@ final class HashScanCommands {
         .addRead("hkeys", 2, key, createListHandler(HashField::name))
         .addRead("hvals", 2, key, createListHandler(HashField::value))
         .addScan("hscan", -3, key, HashScanCommands::executeHscan)
-        .addScan("hrandfield", -2, key, HashScanCommands::executeHrandfield)
+        .addScan(HRANDFIELD, -2, key, HashScanCommands::executeHrandfield)
         .getCommands();
   }
 
@@ -67,13 +68,19 @@ final class HashScanCommands {
     return Replies.ofScanPage(page.nextCursor(), elements);
   }
 
+  static boolean repliesWithPairs(Arguments arguments) {
+    return arguments.commandName().equals(HRANDFIELD)
+        && arguments.getCount() == 4
+        && arguments.getKeyword(3).equals("WITHVALUES");
+  }
+
   private static Reply executeHrandfield(KeyspaceReader keyspace, Arguments arguments) {
     if (arguments.getCount() == 2) {
       List<HashField> fields = pickFields(keyspace, arguments.getKey(), 1);
       return fields.isEmpty() ? Reply.NULL : Reply.bulk(fields.getFirst().name());
     }
     long count = arguments.getLong(2);
-    boolean withValues = arguments.getCount() == 4 && arguments.getKeyword(3).equals("WITHVALUES");
+    boolean withValues = repliesWithPairs(arguments);
     if (arguments.getCount() > 3 && !withValues) {
       throw Arguments.createSyntaxError();
     }

@@ -10,6 +10,7 @@ import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
 final class TransactionCommands {
@@ -28,6 +29,8 @@ final class TransactionCommands {
     }
   }
 
+  private record Transaction(List<Condition> conditions, List<NestedCommand> commands) {}
+
   static List<Command> createCommands() {
     return new CommandGroup("record")
         .addWrite(TXN, -2, KeyPositions.FIRST, TransactionCommands::executeTxn)
@@ -35,7 +38,7 @@ final class TransactionCommands {
         .getCommands();
   }
 
-  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
+  private static Transaction parseTransaction(Arguments arguments) {
     List<Condition> conditions = new ArrayList<>();
     int index = 2;
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
@@ -44,7 +47,13 @@ final class TransactionCommands {
       conditions.add(Condition.parse(arguments, index + 1));
       index = conditions.getLast().endIndex();
     }
-    List<NestedCommand> commands = parseSteps(arguments, index);
+    return new Transaction(conditions, parseSteps(arguments, index));
+  }
+
+  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
+    Transaction transaction = parseTransaction(arguments);
+    List<Condition> conditions = transaction.conditions();
+    List<NestedCommand> commands = transaction.commands();
     for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
       if (!conditions.get(conditionIndex).predicate().test(keyspace)) {
         return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));
@@ -96,7 +105,7 @@ final class TransactionCommands {
         throw new CommandException("TOKENREUSED the token was used with other arguments");
       }
       keyspace.countReadBytes(earlier.encodedReply().length);
-      return earlier.decodeReply();
+      return restorePairs(nested, earlier.decodeReply());
     }
     tokens.checkCapacity();
     Reply reply;
@@ -108,6 +117,28 @@ final class TransactionCommands {
     TokenResult result = TokenResult.of(fingerprint, reply);
     keyspace.countWrittenBytes(result.encodedReply().length);
     tokens.addResult(token, result);
+    return reply;
+  }
+
+  /** A stored reply is in RESP3, which does not mark the arrays of pairs that RESP2 flattens. */
+  private static Reply restorePairs(NestedCommand nested, Reply reply) {
+    if (!(reply instanceof Reply.Array(List<Reply> elements))) {
+      return reply;
+    }
+    Arguments arguments = new Arguments(nested.command.getName(), nested.words);
+    if (HashScanCommands.repliesWithPairs(arguments)) {
+      return new Reply.Pairs(
+          elements.stream().flatMap(pair -> ((Reply.Array) pair).elements().stream()).toList());
+    }
+    if (arguments.commandName().equals(TXN)
+        && elements.getLast() instanceof Reply.Array(List<Reply> replies)) {
+      List<NestedCommand> commands = parseTransaction(arguments).commands();
+      List<Reply> restored =
+          IntStream.range(0, replies.size())
+              .mapToObj(index -> restorePairs(commands.get(index), replies.get(index)))
+              .toList();
+      return Reply.array(elements.getFirst(), Reply.array(restored));
+    }
     return reply;
   }
 
