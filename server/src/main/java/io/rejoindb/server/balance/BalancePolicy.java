@@ -2,8 +2,8 @@ package io.rejoindb.server.balance;
 
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.server.gossip.MemberAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

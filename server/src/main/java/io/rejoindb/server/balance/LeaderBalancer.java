@@ -2,12 +2,12 @@ package io.rejoindb.server.balance;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
-import io.rejoindb.server.gossip.MemberAddress;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import java.nio.file.Path;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.server.gossip.MemberAddress;
 import io.rejoindb.server.gossip.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,7 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;

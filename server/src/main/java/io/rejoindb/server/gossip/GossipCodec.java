@@ -4,6 +4,7 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;

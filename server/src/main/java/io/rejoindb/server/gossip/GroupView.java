@@ -1,6 +1,7 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
 import java.util.List;
 

@@ -2,6 +2,7 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.Purpose;
 import java.util.HashMap;

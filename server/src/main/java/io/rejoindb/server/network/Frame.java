@@ -1,6 +1,7 @@
 package io.rejoindb.server.network;
 
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.MemberAddress;
 import java.util.List;
 
 /** A frame of a consensus connection. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.server.transport.WireFields;

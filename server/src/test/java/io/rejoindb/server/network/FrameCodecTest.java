@@ -13,6 +13,7 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
