@@ -40,6 +40,16 @@ class StoreTest extends ServingFixture {
   }
 
   @Test
+  void fileBytesExcludeUnflushedRows() throws IOException {
+    client.call("SET a " + "x".repeat(100_000));
+    client.call("GET a");
+    assertThat(leader.store.getSizeBytes()).isGreaterThan(100_000);
+    assertThat(leader.store.getFileBytes()).isZero();
+    leader.store.checkpoint("copy");
+    assertThat(leader.store.getFileBytes()).isGreaterThan(100_000);
+  }
+
+  @Test
   void checkpointHoldsRecordsTokensAndTheAppliedState() throws IOException {
     client.call("RJ.ONCE a token INCR a");
     client.call("SET large " + "x".repeat(100_000));

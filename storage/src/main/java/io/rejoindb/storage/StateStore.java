@@ -59,6 +59,11 @@ public interface StateStore extends Closeable {
   /** Returns roughly the size of a checkpoint. */
   long getSizeBytes() throws IOException;
 
+  /** Returns the part of {@link #getSizeBytes} that is on disk, and that a deletion would free. */
+  default long getFileBytes() throws IOException {
+    return getSizeBytes();
+  }
+
   /**
    * Starts to make everything applied so far durable. It need not wait for that, and may ignore the
    * request while it is busy.

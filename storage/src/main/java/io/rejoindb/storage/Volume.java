@@ -244,7 +244,7 @@ public final class Volume implements ImageProvider, Closeable {
           manifest.log().base(),
           imageBytes + options.computeReserveBytes(imageBytes),
           disk.getAvailableBytes(),
-          data.store().getSizeBytes()
+          data.store().getFileBytes()
               + data.log()
                   .computeReclaimableBytes(data.store().getAppliedState().position().index()));
     }

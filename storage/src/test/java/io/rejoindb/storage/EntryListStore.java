@@ -10,6 +10,7 @@ import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,9 +23,13 @@ final class EntryListStore implements StateStore {
   /** Remembers the store that it opened last. */
   static final class Factory implements StateStore.Factory {
     EntryListStore current;
+    boolean isDiskFull;
 
     @Override
     public StateStore open(Disk disk, String directory) throws IOException {
+      if (isDiskFull) {
+        throw new DiskFullException(directory);
+      }
       current = new EntryListStore(disk, directory);
       return current;
     }

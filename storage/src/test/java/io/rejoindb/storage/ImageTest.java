@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.Chunk;
 import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.image.ImageFile;
@@ -58,6 +59,24 @@ class ImageTest {
   void closeVolumes() throws IOException {
     source.close();
     target.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void openingOnAFullDiskDeletesTheUnusedDataDirectory(boolean isInstalled) throws IOException {
+    stageImage(source.volume.exportImage(true));
+    if (isInstalled) {
+      target.volume.installImage();
+    }
+
+    target.stores.isDiskFull = true;
+    assertThatThrownBy(target::reopen).isInstanceOf(DiskFullException.class);
+    assertThat(target.directory.resolve(isInstalled ? "data-1" : "data-2")).doesNotExist();
+
+    target.stores.isDiskFull = false;
+    target.reopen();
+    assertThat(target.readFrom(isInstalled ? 41 : 1))
+        .isEqualTo(isInstalled ? unapplied : targetLog);
   }
 
   @ParameterizedTest

@@ -47,9 +47,9 @@ public interface ReplicaStorage {
   void discardImage();
 
   /**
-   * Deletes the state machine after all earlier applies, to make room for an image. The durable
-   * state stays, and the log is only compacted. The core submits no append or apply until it has
-   * installed an image.
+   * Deletes the state machine to make room for an image. Earlier applies complete first, but may be
+   * skipped. The durable state stays, and the log is only compacted. The core submits no append or
+   * apply until it has installed an image.
    */
   void discardStore(Runnable onDiscarded);
 

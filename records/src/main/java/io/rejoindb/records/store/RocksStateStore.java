@@ -225,10 +225,18 @@ public final class RocksStateStore implements StateStore {
 
   @Override
   public long getSizeBytes() throws IOException {
+    return getFileBytes() + readProperty("rocksdb.cur-size-all-mem-tables");
+  }
+
+  @Override
+  public long getFileBytes() throws IOException {
+    return readProperty("rocksdb.live-sst-files-size")
+        + readProperty("rocksdb.live-blob-file-size");
+  }
+
+  private long readProperty(String name) throws IOException {
     try {
-      return database.getLongProperty("rocksdb.live-sst-files-size")
-          + database.getLongProperty("rocksdb.live-blob-file-size")
-          + database.getLongProperty("rocksdb.cur-size-all-mem-tables");
+      return database.getLongProperty(name);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }

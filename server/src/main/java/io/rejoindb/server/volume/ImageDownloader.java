@@ -73,7 +73,10 @@ final class ImageDownloader implements AutoCloseable {
     mayHaveAbandonedImage = true;
   }
 
-  /** Frees the space of an unused image, once the replica has gone on without it. */
+  /**
+   * Frees the space of an unused image, once the replica has gone on without it or the disk is
+   * full.
+   */
   void discardAbandonedImage() {
     if (mayHaveAbandonedImage) {
       mayHaveAbandonedImage = false;

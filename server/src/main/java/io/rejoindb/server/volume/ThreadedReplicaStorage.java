@@ -42,6 +42,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   /** Odd while an image is being installed. Written on the core's thread only. */
   private final AtomicLong installPhase = new AtomicLong();
 
+  /** While set, applies are skipped: they may be waiting for the space that the discard frees. */
+  private volatile boolean storeDiscardPending;
+
   /** The base that the core knows. Used on the core's thread only. */
   private LogPosition reportedBase;
 
@@ -64,14 +67,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
     this.writer =
         new MergingWorker(
-            "log-writer", supervisor, coreExecutor, this::writeEntries, this::scheduleMaintenance);
+            "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace);
     this.applier =
         new MergingWorker(
             "applier",
             supervisor,
             callback -> reportApplied(coreExecutor, callback),
-            volume::applyEntries,
-            this::scheduleMaintenance);
+            this::applyToStore,
+            this::reclaimSpace);
     scheduleMaintenance();
   }
 
@@ -140,10 +143,12 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   @Override
   public void discardStore(Runnable onDiscarded) {
+    storeDiscardPending = true;
     applier.submit(
         new Task.Action(
             () -> {
               volume.discardStore();
+              storeDiscardPending = false;
               supervisor.setImageShortage(null);
             },
             onDiscarded));
@@ -216,6 +221,12 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     }
   }
 
+  private void applyToStore(List<LogEntry> entries) throws IOException {
+    if (!storeDiscardPending) {
+      volume.applyEntries(entries);
+    }
+  }
+
   /** The core waits for the applier only when several batches are pending; else it sleeps on. */
   private void reportApplied(CoreExecutor coreExecutor, Runnable callback) {
     if (pendingApplyCount.get() > 1) {
@@ -223,6 +234,12 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     } else {
       coreExecutor.executeLazily(callback);
     }
+  }
+
+  /** Runs between the attempts of a write that has found the disk full. */
+  private void reclaimSpace() {
+    scheduleMaintenance();
+    supervisor.deliver(downloader::discardAbandonedImage);
   }
 
   private void scheduleMaintenance() {

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 /** A local disk whose files can refuse to grow, fail a sync, or hold a sync back. */
 final class FaultyDisk implements Disk {
   volatile boolean full;
+  volatile boolean rejectsApplies;
   volatile boolean failingSyncs;
   volatile LongSupplier availableBytes = () -> Long.MAX_VALUE;
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
@@ -31,7 +32,7 @@ final class FaultyDisk implements Disk {
     return new StateStore.Factory() {
       @Override
       public StateStore open(Disk ignored, String directory) throws IOException {
-        return stores.open(disk, directory);
+        return new FaultyStore(stores.open(disk, directory), () -> rejectsApplies);
       }
 
       @Override

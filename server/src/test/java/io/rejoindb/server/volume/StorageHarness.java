@@ -104,8 +104,9 @@ final class StorageHarness implements StorageListener, Closeable {
 
   /** Runs callbacks until {@code condition} holds. */
   void runUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
     while (!condition.getAsBoolean()) {
-      Runnable event = events.poll(30, TimeUnit.SECONDS);
+      Runnable event = events.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       assertThat(event).as("a callback; notifications: %s", notifications).isNotNull();
       event.run();
     }

@@ -243,6 +243,48 @@ class ThreadedReplicaStorageTest {
     }
   }
 
+  @Test
+  void aStoreIsDiscardedWhileAnApplyWaitsForSpace() throws Exception {
+    commit(replica, createEntries(1, 1, 2));
+    replica.awaitDone(done -> storage.appendEntries(createEntries(1, 3, 4), done));
+    replica.disk.rejectsApplies = true;
+    storage.applyEntries(createEntries(1, 3, 3), recordCompletion(1));
+    replica.runUntil(() -> replica.notifications.contains(true));
+    storage.applyEntries(createEntries(1, 4, 4), recordCompletion(2));
+
+    replica.awaitDone(storage::discardStore);
+
+    assertThat(completed).containsExactly(1, 2);
+    assertThat(replica.notifications).containsExactly(true, false);
+    closeStorage();
+    openStorage();
+    assertThat(replica.volume.getLogSummary().hasStore()).isFalse();
+    assertThat(replica.volume.getLogSummary().appliedIndex()).isEqualTo(new LogIndex(2));
+    assertThat(replica.readFrom(3)).isEqualTo(createEntries(1, 3, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteOnAFullDiskDeletesOnlyAnAbandonedImage(boolean isAbandoned) throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      commit(source, createEntries(1, 1, 20));
+      assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
+    }
+    if (isAbandoned) {
+      storage.discardImage();
+    }
+
+    replica.disk.full = true;
+    storage.appendEntries(createEntries(1, 1, 5000), recordCompletion(1));
+    replica.runUntil(() -> replica.notifications.contains(true));
+    replica.disk.full = false;
+    replica.runUntil(() -> !completed.isEmpty());
+
+    // A fetch runs on the same thread, after the deletion.
+    fetchImage(new Peer(new MemberName("gone"), replica.peer.process()));
+    assertThat(replica.disk.isDirectory("data-2")).isNotEqualTo(isAbandoned);
+  }
+
   private FetchResult fetchImage(Peer source) throws InterruptedException {
     return replica.await(result -> storage.fetchImage(source, true, result));
   }

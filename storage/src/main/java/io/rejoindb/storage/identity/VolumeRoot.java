@@ -5,6 +5,7 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,7 +70,11 @@ public final class VolumeRoot {
     return root;
   }
 
-  /** Opens the data directory. If it is corrupt, sets it aside and opens a new, empty one. */
+  /**
+   * Opens the data directory. If it is corrupt, sets it aside and opens a new, empty one.
+   *
+   * @throws DiskFullException after deleting the replaced and the staged data, so a retry may fit
+   */
   public <T> T openData(DataFormat<T> format) throws IOException {
     try {
       return createAndOpen(format);
@@ -78,6 +83,12 @@ public final class VolumeRoot {
       LOGGER.error("Setting {} aside: {}", identity.getDataDirectory(), corruption);
       setDataAside();
       return createAndOpen(format);
+    } catch (DiskFullException full) {
+      // After an interrupted save, one identity copy still names the replaced directory.
+      save(identity);
+      deleteReplacedData();
+      disk.deleteRecursively(getStagingDirectory());
+      throw full;
     }
   }
 
