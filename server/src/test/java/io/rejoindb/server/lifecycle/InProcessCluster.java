@@ -10,30 +10,25 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
-import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.transport.TestAddresses;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -70,7 +65,6 @@ final class InProcessCluster {
   private final Path directory;
   private final ClusterConfig config;
   private final AdminClient admin;
-  private final Set<Integer> assignedPorts = new HashSet<>();
   private final Map<MemberName, Address> addresses = new HashMap<>();
   private final Map<String, Run> latestRuns = new HashMap<>();
   private final List<Run> runs = new ArrayList<>();
@@ -78,7 +72,7 @@ final class InProcessCluster {
   InProcessCluster(Path directory, ClusterLayout layout, Map<String, Object> settings)
       throws IOException {
     this.directory = directory;
-    layout.getAllProcesses().forEach(name -> addresses.put(name, findFreeAddress()));
+    layout.getAllProcesses().forEach(name -> addresses.put(name, TestAddresses.assignAddress()));
     config = ConfigCreator.createCluster(directory.resolve("config"), layout, addresses, settings);
     admin = AdminClient.open(config);
   }
@@ -150,15 +144,6 @@ final class InProcessCluster {
         .until(() -> sendToLeader(command), reply -> !reply.startsWith("-"));
   }
 
-  Address findFreeAddress() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(7000, 10_000) * Ports.PORTS_PER_PROCESS;
-      if (assignedPorts.add(port) && isFree(port) && isFree(port + 1) && isFree(port + 2)) {
-        return new Address("127.0.0.1", port);
-      }
-    }
-  }
-
   static Poller createPoller() {
     return new Poller(TIMEOUT, _ -> {});
   }
@@ -172,14 +157,6 @@ final class InProcessCluster {
           new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       String line = input.readLine();
       return line.startsWith("$") && !line.equals("$-1") ? input.readLine() : line;
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException inUse) {
-      return false;
     }
   }
 }

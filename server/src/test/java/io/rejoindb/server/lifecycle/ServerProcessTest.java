@@ -15,6 +15,7 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.lifecycle.InProcessCluster.Run;
 import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.transport.TestAddresses;
 import io.rejoindb.server.transport.TestCertificates;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -111,7 +112,7 @@ class ServerProcessTest {
 
     for (String name : List.of("t-0-1", "t-witness-0")) {
       Run zombie = cluster.getRun(name);
-      cluster.start(name, directory.resolve("new-" + name), cluster.findFreeAddress());
+      cluster.start(name, directory.resolve("new-" + name), TestAddresses.assignAddress());
 
       assertThat(zombie.awaitExit()).as(name).isEqualTo(ExitCode.SUPERSEDED);
       cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);

@@ -2,7 +2,6 @@ package io.rejoindb.server.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
@@ -11,7 +10,6 @@ import io.rejoindb.consensus.model.MemberName;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The event loop and the listening peer transport of one simulated process. */
@@ -37,7 +35,6 @@ public final class TestProcess implements AutoCloseable {
 
   private final EventLoop eventLoop = Channels.createEventLoop("test-process");
   private final PeerTransport transport;
-  private final ChannelFuture binding;
 
   public TestProcess(Options options, Address address) {
     ProcessInfo self = new ProcessInfo(new MemberName(options.name()), UUID.randomUUID(), address);
@@ -46,23 +43,14 @@ public final class TestProcess implements AutoCloseable {
             options.cluster(), self, options.secret().getBytes(UTF_8), new SecureRandom());
     transport =
         new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());
-    binding =
-        transport
-            .createListener()
-            .bind(address.host(), Ports.getPeerPort(address))
-            .awaitUninterruptibly();
+    transport
+        .createListener()
+        .bind(address.host(), Ports.getPeerPort(address))
+        .syncUninterruptibly();
   }
 
-  /** Starts a process on a free port below the ephemeral range. */
   public static TestProcess start(Options options) {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      TestProcess process = new TestProcess(options, new Address("127.0.0.1", port));
-      if (process.binding.isSuccess()) {
-        return process;
-      }
-      process.close();
-    }
+    return new TestProcess(options, TestAddresses.assignAddress());
   }
 
   public EventLoop getEventLoop() {
