@@ -20,6 +20,7 @@ import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +34,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   static final History HISTORY = History.createInitial(new HistoryId(new UUID(7, 7)));
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  final RecordService records =
-      new RecordService(RecordOptions.createDefault(), this, failures::add);
+  final RecordService records = new RecordService(createOptions(), this, failures::add);
 
   private final LocalDisk disk;
   private final StateStore store;
@@ -51,6 +51,18 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     disk = LocalDisk.lock(Files.createDirectories(directory));
     disk.createDirectory("store");
     store = records.getStoreFactory().open(disk, "store");
+  }
+
+  /** With the default {@code maxQueueDelay}, a stall of the JVM would refuse the queued writes. */
+  private static RecordOptions createOptions() {
+    RecordOptions defaults = RecordOptions.createDefault();
+    return new RecordOptions(
+        defaults.blockCacheBytes(),
+        defaults.maxRowCacheBytes(),
+        defaults.maxQueuedBytes(),
+        Duration.ofMinutes(1),
+        defaults.tokenPolicy(),
+        defaults.clock());
   }
 
   synchronized void startServing() {

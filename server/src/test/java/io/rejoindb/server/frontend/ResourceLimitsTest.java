@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class ResourceLimitsTest extends FrontendTestBase {
   private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final String LARGE_SET = "SET b " + "x".repeat(100_000);
+  private static final String INCOMPLETE_SET = "*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$4000000\r\nstalled";
 
   @Test
   void refusesOversizedValueAtItsHeaderAndStaysUsable() throws IOException {
@@ -78,19 +80,32 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
-  void servesSmallRequestsWhileMemoryIsExhaustedAndEvictsTheStalledConnection() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofSeconds(2), 10, 1 << 20, 1), false);
+  void servesSmallRequestsWhileMemoryIsExhausted() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 10, 1 << 20, 1), false);
     server.replica.startServing();
-    String largeSet = "SET b " + "x".repeat(100_000);
     client.call("SET b 0");
 
-    server.connect().sendRaw("*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$4000000\r\nstalled");
+    server.connect().sendRaw(INCOMPLETE_SET);
     await().until(() -> getReservedBytes(client) > 1 << 20);
 
-    var replies = client.callAll(largeSet, "INCR b");
+    var replies = client.callAll(LARGE_SET, "INCR b");
     assertThat(replies.getFirst()).startsWith("-NOTAPPLIED overload");
     assertThat(replies.getLast()).isEqualTo("1");
-    await().until(() -> client.call(largeSet).equals("OK"));
+    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+  }
+
+  @Test
+  void evictsOnlyTheStalledConnectionThatExhaustsMemory() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofMillis(100), 10, 1 << 20, 1), false);
+    server.replica.startServing();
+    client.call("SET b 0");
+    RespSocket stalled = server.connect();
+
+    stalled.sendRaw(INCOMPLETE_SET);
+
+    assertThatThrownBy(stalled::receive).isInstanceOf(EOFException.class);
+    await().until(() -> getReservedBytes(client) == 0);
+    assertThat(client.call(LARGE_SET)).isEqualTo("OK");
     assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isOne();
   }
 
