@@ -20,12 +20,6 @@ final class Dispatcher {
   private static final int MIN_DELAYED_BACKLOG_COUNT = 512;
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Set during an inline refusal, so that a callback that submits again does not recurse. */
-  private static final ThreadLocal<Boolean> IS_REFUSING = ThreadLocal.withInitial(() -> false);
-
-  /** A full inbox refuses on the caller's thread, where a retry from the callback would recurse. */
-  private static final int MIN_INBOX_CAPACITY = 65_536;
-
   private final IoContext context;
   private final Supplier<LoadShedder> shedderFactory;
   private final TopologyLoader topologyLoader;
@@ -59,19 +53,24 @@ final class Dispatcher {
   }
 
   /**
-   * Thread-safe. If {@code call} is not admitted, it fails on the calling thread if {@code
-   * canRefuseInline}, which costs the I/O thread nothing. Otherwise the I/O thread decides again.
+   * Thread-safe. A call that is not admitted fails on the calling thread, which costs the I/O
+   * thread nothing, unless {@link InlineRefusals} defers it. The I/O thread then decides again.
    */
-  void submit(Call<?> call, boolean canRefuseInline) {
-    if (hasTopology && !call.tryAdmit(getShedder(call)) && canRefuseInline && !IS_REFUSING.get()) {
-      IS_REFUSING.set(true);
-      try {
-        call.refuse(getShedder(call));
-      } finally {
-        IS_REFUSING.set(false);
-      }
-    } else {
+  void submit(Call<?> call) {
+    LoadShedder shedder = hasTopology ? getShedder(call) : null;
+    boolean isAccepted = shedder == null ? hasInboxCapacity() : call.tryAdmit(shedder);
+    if (isAccepted || isCurrentThread() || !InlineRefusals.tryAcquire()) {
       addToInbox(call);
+    } else if (shedder == null) {
+      call.fail(CallQueue.FULL_REASON, null);
+    } else {
+      call.refuse(shedder);
+    }
+  }
+
+  private boolean hasInboxCapacity() {
+    synchronized (inboxLock) {
+      return inbox.size() < context.settings().maxQueuedCalls();
     }
   }
 
@@ -85,17 +84,14 @@ final class Dispatcher {
    */
   private void addToInbox(Call<?> call) {
     boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
-    String rejection;
     synchronized (inboxLock) {
-      int capacity = Math.max(MIN_INBOX_CAPACITY, context.settings().maxQueuedCalls());
-      if (!isClosed && (call.isAdmitted() || inbox.size() < capacity || IS_REFUSING.get())) {
+      if (!isClosed) {
         inbox.add(call);
         requestDrain(canDelay);
         return;
       }
-      rejection = isClosed ? CallQueue.CLOSED_REASON : CallQueue.FULL_REASON;
     }
-    call.fail(rejection, null);
+    call.fail(CallQueue.CLOSED_REASON, null);
   }
 
   /** The caller holds {@code inboxLock}, so the event loop has not been shut down. */

@@ -96,26 +96,23 @@ public final class RejoinClient implements AutoCloseable {
 
   /**
    * Starts {@code command}. The future completes on an I/O thread, where dependent actions must not
-   * block, and fails with a {@link RejoinException}.
+   * block, and fails with a {@link RejoinException}. After a refusal it may have failed already.
    */
   public <T> CompletableFuture<T> submit(Command<T> command) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    Call<T> call =
-        createCall(
-            command,
-            new Callback<T>() {
-              @Override
-              public void onSuccess(T result) {
-                future.complete(result);
-              }
+    submit(
+        command,
+        new Callback<T>() {
+          @Override
+          public void onSuccess(T result) {
+            future.complete(result);
+          }
 
-              @Override
-              public void onFailure(RejoinException failure) {
-                future.completeExceptionally(failure);
-              }
-            });
-    // If the future had already failed, a dependent action that retries would recurse.
-    selectDispatcher(call).submit(call, /* canRefuseInline= */ false);
+          @Override
+          public void onFailure(RejoinException failure) {
+            future.completeExceptionally(failure);
+          }
+        });
     return future;
   }
 
@@ -124,13 +121,9 @@ public final class RejoinClient implements AutoCloseable {
    * calling thread, before this method returns.
    */
   public <T> void submit(Command<T> command, Callback<? super T> callback) {
-    Call<T> call = createCall(command, callback);
-    selectDispatcher(call).submit(call, /* canRefuseInline= */ true);
-  }
-
-  private <T> Call<T> createCall(Command<T> command, Callback<? super T> callback) {
     long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
-    return new Call<>(command, callback, timeoutNanos);
+    Call<T> call = new Call<>(command, callback, timeoutNanos);
+    selectDispatcher(call).submit(call);
   }
 
   private Dispatcher selectDispatcher(Call<?> call) {

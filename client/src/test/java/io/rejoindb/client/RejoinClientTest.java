@@ -342,18 +342,15 @@ class RejoinClientTest {
   }
 
   @Test
-  void refusesOnTheCallingThreadButNotRecursively() {
+  void refusesOnTheCallingThreadUntilARetryIsDeferred() {
     try (RejoinClient full = createClientWithFullWriteQueue()) {
-      CompletableFuture<List<Thread>> threads = new CompletableFuture<>();
+      CompletableFuture<Integer> inlineRefusalCount = new CompletableFuture<>();
 
-      submitWrite(
-          full,
-          () -> {
-            Thread firstThread = Thread.currentThread();
-            submitWrite(full, () -> threads.complete(List.of(firstThread, Thread.currentThread())));
-          });
+      // A new thread, because refusals are counted per thread.
+      new Thread(() -> retryUntilDeferred(full, Thread.currentThread(), 0, inlineRefusalCount))
+          .start();
 
-      assertThat(threads.join()).startsWith(Thread.currentThread()).doesNotHaveDuplicates();
+      assertThat(inlineRefusalCount.join()).isEqualTo(InlineRefusals.DEFERRAL_INTERVAL - 1);
     }
   }
 
@@ -363,6 +360,24 @@ class RejoinClientTest {
       CompletableFuture<Throwable> lastFailure = new CompletableFuture<>();
 
       retryWrite(full, 50_000, lastFailure);
+
+      assertThat(lastFailure.join()).isInstanceOf(NotAppliedException.class);
+    }
+  }
+
+  @Test
+  void refusedFuturesCanBeRetriedAfterManyRefusalsInOneCallback() {
+    try (RejoinClient small = createBuilder().maxQueuedCalls(1).build()) {
+      CompletableFuture<Throwable> lastFailure = new CompletableFuture<>();
+
+      submitWrite(
+          small,
+          () -> {
+            first.isSilent = true;
+            IntStream.range(0, 70_000)
+                .forEach(index -> retryWrite(small, 0, new CompletableFuture<>()));
+            retryWrite(small, 50_000, lastFailure);
+          });
 
       assertThat(lastFailure.join()).isInstanceOf(NotAppliedException.class);
     }
@@ -450,6 +465,19 @@ class RejoinClientTest {
           @Override
           public void onFailure(RejoinException failure) {
             onCompletion.run();
+          }
+        });
+  }
+
+  private static void retryUntilDeferred(
+      RejoinClient target, Thread caller, int depth, CompletableFuture<Integer> finalDepth) {
+    submitWrite(
+        target,
+        () -> {
+          if (Thread.currentThread().equals(caller)) {
+            retryUntilDeferred(target, caller, depth + 1, finalDepth);
+          } else {
+            finalDepth.complete(depth);
           }
         });
   }
