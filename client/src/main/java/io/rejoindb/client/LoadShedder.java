@@ -17,7 +17,12 @@ final class LoadShedder {
   static final String REASON = "was refused because calls arrive faster than the leader answers";
 
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MIN_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** Every young collection of the leader copies the queued calls, so more lower its throughput. */
+  private static final int TARGET_QUEUED_COUNT = 1_024;
+
   private static final int MIN_PENDING_LIMIT = 16;
   private static final double MIN_THROUGHPUT_RATIO = 0.5;
 
@@ -116,8 +121,11 @@ final class LoadShedder {
   }
 
   private int computeLimit() {
-    return (int)
-        Math.max(MIN_PENDING_LIMIT, reads.computeTargetCount() + writes.computeTargetCount());
+    double minQueuedCount = sumAnswersPerNano() * MIN_QUEUE_DELAY_NANOS;
+    double maxQueuedCount = sumAnswersPerNano() * MAX_QUEUE_DELAY_NANOS;
+    double queuedCount = Math.max(minQueuedCount, Math.min(TARGET_QUEUED_COUNT, maxQueuedCount));
+    double inFlightCount = reads.computeInFlightCount() + writes.computeInFlightCount();
+    return (int) Math.max(MIN_PENDING_LIMIT, queuedCount + inFlightCount);
   }
 
   /** Returns whether the backlog from before the shedding still exceeds the limit. */
@@ -172,8 +180,9 @@ final class LoadShedder {
       detector.onLeaderChanged(nowNanos);
     }
 
-    double computeTargetCount() {
-      return answersPerNano * (TARGET_DELAY_NANOS + 2.0 * baseLatencyNanos);
+    /** Returns twice the calls that are in flight at this throughput without any queueing. */
+    double computeInFlightCount() {
+      return answersPerNano * 2.0 * baseLatencyNanos;
     }
   }
 }

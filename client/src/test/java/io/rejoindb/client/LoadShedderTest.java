@@ -22,15 +22,17 @@ class LoadShedderTest {
   private long nowMillis = 10_000;
 
   @ParameterizedTest
-  @CsvSource({"200, 500", "20, 500", "1, 2000"})
-  void boundsTheDelayInOverloadAndKeepsTheThroughput(int topRate, int maxDetectionMillis) {
+  @CsvSource({"200, 500, 10", "20, 500, 40", "1, 2000, 40"})
+  void boundsTheDelayInOverloadAndKeepsTheThroughput(
+      int topRate, int maxDetectionMillis, long expectedDelayMillis) {
     reads.answerRate = topRate;
     runLoad(maxDetectionMillis, () -> reads.submitCalls(2 * topRate));
     assertThat(reads.refusedCount).isPositive();
 
     runLoad(6_000 - maxDetectionMillis, () -> reads.submitCalls(2 * topRate));
 
-    assertThat(reads.lastLatencyMillis).isBetween(20L, 60L);
+    assertThat(reads.lastLatencyMillis)
+        .isBetween(expectedDelayMillis / 2, expectedDelayMillis * 3 / 2);
     assertThat(reads.answeredCount).isEqualTo(6_000L * topRate);
   }
 
