@@ -1,6 +1,7 @@
 package io.rejoindb.server.core;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.concurrent.Future;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.message.Envelope;
@@ -13,13 +14,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one {@link Replica} in passes. The first event starts a pass and queues its end behind the
- * event loop's current work, so all messages and tasks of one loop iteration share one flush. The
- * core gets the time before each event and before the flush, so that it also notices a pause that
- * began within a pass. Confined to the event loop.
+ * Drives one {@link Replica} in passes. The first event starts a pass, which ends with the event
+ * loop's iteration, so all its messages and tasks share one flush. The core gets the time before
+ * each event and before the flush, so that it also notices a pause that began within a pass.
+ * Confined to the event loop.
+ *
+ * <p>The loop reads its sockets only when its task queue is empty. If the flush were a task in that
+ * queue, requests that arrive during it would cause the next one, and delay all acknowledgements.
  */
 final class CoreDriver implements PeerListener {
-  private final EventLoop eventLoop;
+  private final SingleThreadEventLoop eventLoop;
   private final Runnable afterFlush;
   private final Consumer<Throwable> onFailure;
   private final Runnable endPassTask = this::endPass;
@@ -35,7 +39,7 @@ final class CoreDriver implements PeerListener {
    *     been stopped.
    */
   CoreDriver(EventLoop eventLoop, Runnable afterFlush, Consumer<Throwable> onFailure) {
-    this.eventLoop = eventLoop;
+    this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.afterFlush = afterFlush;
     this.onFailure = onFailure;
   }
@@ -45,8 +49,15 @@ final class CoreDriver implements PeerListener {
     runEvent(_ -> {});
   }
 
-  /** Drops the core. Later events are ignored. */
+  /** Ends the current pass and drops the core. Later events are ignored. */
   void stop() {
+    if (inPass) {
+      endPass();
+    }
+    dropCore();
+  }
+
+  private void dropCore() {
     replica = null;
     cancelTimer();
   }
@@ -60,7 +71,7 @@ final class CoreDriver implements PeerListener {
     try {
       if (!inPass) {
         inPass = true;
-        eventLoop.execute(endPassTask);
+        eventLoop.executeAfterEventLoopIteration(endPassTask);
       }
       current.setTime(System.nanoTime());
       event.accept(current);
@@ -134,7 +145,7 @@ final class CoreDriver implements PeerListener {
   }
 
   private void handleFailure(Throwable failure) {
-    stop();
+    dropCore();
     onFailure.accept(failure);
   }
 }
