@@ -255,7 +255,8 @@ class CorruptionTest {
   private void pauseBetweenCompactions(ServerProcess process) throws Exception {
     Poller poller = new Poller(TIMEOUT, _ -> {});
     process.pause();
-    while (hasIncompleteTable()) {
+    // A process that was killed during a flush leaves a table that stays incomplete.
+    while (process.isAlive() && hasIncompleteTable()) {
       process.resume();
       poller.waitFor("the end of a flush or compaction of " + process);
       process.pause();
