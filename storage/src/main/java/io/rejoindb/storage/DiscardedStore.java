@@ -18,6 +18,7 @@ final class DiscardedStore implements StateStore {
 
   private static final String MARKER_NAME = "discarded-store";
   private static final int FORMAT_VERSION = 1;
+  private static final int RESERVED_BLOCK_COUNT = 2;
 
   private final AppliedState applied;
 
@@ -30,6 +31,11 @@ final class DiscardedStore implements StateStore {
       throws IOException {
     getMarkerFile(directory).writeValue(applied, AppliedState::write);
     return new DiscardedStore(applied);
+  }
+
+  /** Reserves the space that {@link #writeMarker} needs on a full disk. */
+  static void reserveMarkerSpace(DataDirectory directory, int blockSize) throws IOException {
+    getMarkerFile(directory).reserveSpace(RESERVED_BLOCK_COUNT * blockSize);
   }
 
   /** Returns null if {@code directory} has no marker. */

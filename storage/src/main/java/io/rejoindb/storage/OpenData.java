@@ -39,8 +39,11 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
         log.reclaimSpace(store.getFlushedIndex());
       }
       LogSummary summary = DataDirectory.summarizeFromIndex(log, store.getAppliedState());
-      return new OpenData(
-          log, store, store instanceof DiscardedStore ? summary.withoutStore() : summary);
+      if (store instanceof DiscardedStore) {
+        return new OpenData(log, store, summary.withoutStore());
+      }
+      DiscardedStore.reserveMarkerSpace(directory, options.blockSize());
+      return new OpenData(log, store, summary);
     } catch (IOException failure) {
       try (Log _ = openedLog.exceptionally(_ -> null).join();
           StateStore _ = store) {

@@ -259,7 +259,7 @@ public final class Volume implements ImageProvider, Closeable {
     try (Closeable _ = lockOpenData(dataLock.writeLock())) {
       DataDirectory directory = new DataDirectory(disk, root.getIdentity().getDataDirectory());
       OpenData previous = data;
-      // On a full disk, this makes room for the marker.
+      // On a full disk, this makes room for the marker even if none could be reserved.
       previous.log().reclaimSpace(previous.store().getFlushedIndex());
       data =
           new OpenData(

@@ -70,6 +70,18 @@ class DiscardedStoreTest {
     assertThat(replica.readFrom(101)).isEqualTo(unapplied);
   }
 
+  @Test
+  void theMarkerFitsInTheSpaceThatWasReservedForIt() throws IOException {
+    Path reservation = directory.resolve("data-1/discarded-store.new");
+    long reservedBytes = reservation.toFile().length();
+
+    replica.volume.discardStore();
+
+    assertThat(reservation).doesNotExist();
+    assertThat(directory.resolve("data-1/discarded-store").toFile().length())
+        .isBetween(1L, reservedBytes);
+  }
+
   private long getReclaimableBytes() throws IOException {
     try (TestVolume source = new TestVolume(sourceDirectory, createOwner(0, 1))) {
       source.joinHistory();

@@ -25,7 +25,7 @@ public record ChecksummedFile(Disk disk, String directory, String name, int form
             });
     ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + body.length);
     contents.putInt(Checksums.compute(ByteBuffer.wrap(body))).put(body).flip();
-    String temporaryPath = getPath() + ".new";
+    String temporaryPath = getTemporaryPath();
     disk.delete(temporaryPath);
     try (DiskFile file = disk.open(temporaryPath, Disk.OpenMode.WRITE)) {
       file.write(contents, 0);
@@ -33,6 +33,17 @@ public record ChecksummedFile(Disk disk, String directory, String name, int form
     }
     disk.rename(temporaryPath, getPath());
     disk.syncDirectory(directory);
+  }
+
+  /** Allocates {@code byteCount} bytes, if they are free, for the next {@link #writeValue}. */
+  public void reserveSpace(int byteCount) throws IOException {
+    try (DiskFile file = disk.open(getTemporaryPath(), Disk.OpenMode.WRITE)) {
+      if (file.size() < byteCount) {
+        file.write(ByteBuffer.allocate(byteCount), 0);
+      }
+    } catch (DiskFullException _) {
+      // writeValue then needs free space, like any other write.
+    }
   }
 
   /** Returns null if the file does not exist. */
@@ -52,6 +63,10 @@ public record ChecksummedFile(Disk disk, String directory, String name, int form
           getPath() + " has format version " + version + ", expected " + formatVersion);
     }
     return Decoder.decode(contents, reader);
+  }
+
+  private String getTemporaryPath() {
+    return getPath() + ".new";
   }
 
   private String getPath() {
