@@ -8,6 +8,8 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
@@ -71,10 +73,24 @@ public final class ForcedRecovery {
       if (result.accepted()) {
         client.waitUntil(List.of(group), GroupStatus::available, poller);
         return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
-            .formatted(group, source.name(), source.report().lastPosition().index());
+                .formatted(group, source.name(), source.report().lastPosition().index())
+            + describeMissingLogs(view);
       }
       poller.waitFor(source.name() + " to accept the forced recovery: " + result.detail());
     }
+  }
+
+  private static String describeMissingLogs(GroupView view) {
+    List<MemberName> names =
+        view.getSeats().stream()
+            .filter(seat -> !seat.isWitness())
+            .map(Seat::name)
+            .filter(name -> view.getObservation(name).findCore(view.group()).isEmpty())
+            .toList();
+    return names.isEmpty()
+        ? ""
+        : " %s reported no log, and may hold later writes; they set their data aside when they return."
+            .formatted(names);
   }
 
   private static GroupView.Responder findBestLog(GroupView view) {

@@ -79,6 +79,16 @@ class RecoveryOperationsTest {
   }
 
   @Test
+  void namesTheMembersWhoseLogsAForcedRecoveryDidNotCompare() {
+    assertThat(
+            new ForcedRecovery(cluster.client)
+                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {})
+                .getFirst()
+                .detail())
+        .contains("[orders-0-2] reported no log");
+  }
+
+  @Test
   void reportsTheLossOfEarlierGroupsIfALaterForcedRecoveryFails() {
     cluster.acceptsAction = sent -> sent.group().equals(GROUP);
     ForcedRecovery recovery = new ForcedRecovery(cluster.client);
