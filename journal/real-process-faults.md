@@ -35,6 +35,10 @@ in-process restart after corruption found at run time had never run.
 - With four clusters on eight cores that other work had saturated (load average over 100), the default
   300 ms election timeout gave 25 terms in a minute, and moving the leader to a given member did not finish.
   Tests that need a particular leader use 1 s. `SyncFaultsTest` keeps the defaults.
+- `ForceRecoverTest` assumed that the leader's log holds every acknowledged write, and once reported a lost one. That leader's log ended at 106
+  and a follower's at 108: three followers can commit before the leader's own sync. The test had wiped three volumes and then killed that
+  follower, so the forced recovery started from 106. It now keeps the two best logs, with the same assertions. The command had not said
+  that it went on without a member's log; its report now names such members.
 
 ## The upgrade test's second build
 

@@ -3,7 +3,6 @@ package io.rejoindb.acceptance.faults;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
-import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
@@ -11,9 +10,18 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.client.Commands;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.VolumeInspector;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,7 +33,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three of five volumes are lost. The leader's survives, so the new history lacks no write. */
+/** Three of five volumes are lost. The best log survives, so the new history lacks no write. */
 @Execution(ExecutionMode.CONCURRENT)
 class ForceRecoverTest {
 
@@ -46,8 +54,8 @@ class ForceRecoverTest {
     load = clusters.startLoad(cluster);
     clusters.connect(cluster).execute(Commands.set(KEY, "before the loss"));
     load.waitForWrites();
-    members = listLeaderFirst(cluster);
     cluster.killAll();
+    members = listBestLogFirst();
     for (MemberName member : members.subList(2, 5)) {
       cluster.getVolumes().attachVolume(member, cluster.getVolumes().createEmptyVolume(member));
     }
@@ -80,6 +88,22 @@ class ForceRecoverTest {
 
     assertThat(runForceRecover()).contains("serves a new history");
     assertRecovered();
+  }
+
+  /** The leader's log need not be the best: three followers can commit before it has synced. */
+  private List<MemberName> listBestLogFirst() throws IOException {
+    List<MemberName> names = cluster.getLayout().getMembers(GROUP);
+    Map<MemberName, LogPosition> lastPositions = new HashMap<>();
+    for (MemberName name : names) {
+      try (LocalDisk disk = LocalDisk.lock(cluster.getVolumes().getVolume(name))) {
+        LogRange log =
+            VolumeInspector.inspectVolume(
+                    disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT)
+                .log();
+        lastPositions.put(name, log.getPosition(log.lastIndex()));
+      }
+    }
+    return names.stream().sorted(Comparator.comparing(lastPositions::get)).toList().reversed();
   }
 
   private void assertRecovered() throws Exception {
