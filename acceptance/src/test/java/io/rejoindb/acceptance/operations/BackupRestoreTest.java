@@ -105,7 +105,9 @@ class BackupRestoreTest {
     assertThat(refused.errorOutput()).contains(largest.name() + " is damaged");
     assertThat(target.getParent()).isEmptyDirectory();
 
-    assertThat(createBackup(original, backups).sumTransferredBytes()).isGreaterThan(value.length);
+    // A flush between the value's chunks can leave some of them in another, intact file.
+    assertThat(createBackup(original, backups).sumTransferredBytes())
+        .isGreaterThanOrEqualTo(largest.sizeBytes());
     original.killAll();
     RejoinClient restoredClient =
         clusters.connect(restoreAndStart(backups.resolve("backup-000003")));
