@@ -89,8 +89,13 @@ class CorruptionTest {
 
   @Test
   void logDamageIsFoundAtRestart() throws Exception {
+    // A restart skips the flushed segments, so the value goes into a memtable that is nearly empty.
+    restartTargetAsLeader();
+    BulkRecords unflushedRecords = new BulkRecords(1, 192 << 10);
+    unflushedRecords.writeAll(client);
+    load.waitForWrites();
     cluster.kill(List.of(target));
-    corruptValue(".log", LARGE_RECORDS.createValue(15));
+    corruptValue(".log", unflushedRecords.createValue(0));
 
     assertRebuilds(cluster.start(target));
   }
