@@ -49,6 +49,25 @@ did not fit either, and only a later compaction at the source helped.
 | Delete those segments first, and the store only if that is not enough | Not built. It would keep the store if the shortage is smaller than the log, which is at most about 1 GiB, and it needs a second step |
 | Make the source compact, or try another source | Not built. A full compaction loads a serving member, and the four sources differed by only 5 MiB |
 
+## A disk without a free block
+
+A review of that change found four more ways to wait for space that the member held itself. None loses data. Each fix has a unit test.
+
+| Sequence | Found by | Fix |
+| --- | --- | --- |
+| The store's deletion is queued behind an apply that waits for space | Reading | Pending applies are skipped |
+| A write waits beside an abandoned image, which only a compaction of the log deleted | Reading | The wait deletes it |
+| Opening fails for space beside a staged image or replaced data | Reading | The failure deletes both |
+| No block is free for the marker, and the flushed segments have been reused | Real processes | Opening reserves 8 KiB |
+
+For the last one, a running follower's tmpfs was filled, and it was paused until a leader on another tmpfs had dropped its log. It
+logged `STORE_DISCARDED` and then waited until the timeout of 2 minutes. With the reservation it rejoined in four runs of four.
+That test was not kept: whether its image fits depends on when the source compacts. The reservation is deleted just before the marker
+is written, so another writer can take the space. Overwriting it in place would prevent that, but needs a padded format.
+
+The estimate of the reclaimable space also counted memtables, and no longer does. It still ignores appends that wait for space: in one
+run, 60 MB were estimated and 52 were free afterwards, and the copy began only at the next attempt.
+
 ## What was wrong
 
 - The first random fault isolated the member too briefly: 63 of 20,000 seeds deleted a store. Now 179 do. No seed failed in either run.
