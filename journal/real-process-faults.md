@@ -39,6 +39,8 @@ in-process restart after corruption found at run time had never run.
   and a follower's at 108: three followers can commit before the leader's own sync. The test had wiped three volumes and then killed that
   follower, so the forced recovery started from 106. It now keeps the two best logs, with the same assertions. The command had not said
   that it went on without a member's log; its report now names such members.
+- The scheduler assumed that a closed proxy's port is free. A child that another thread is starting holds every descriptor of the JVM for a
+  moment, so `SchedulerFaultsTest` once failed with "Address already in use". The proxy now waits for its port, as a replica does.
 
 ## The upgrade test's second build
 

@@ -1,5 +1,6 @@
 package io.rejoindb.testbed.cluster;
 
+import io.rejoindb.admin.Poller;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.testbed.cluster.Links.Link;
@@ -8,7 +9,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
+import java.net.BindException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
@@ -22,6 +24,7 @@ final class ProcessProxy implements AutoCloseable {
   private static final int BACKLOG = 1024;
   private static final int MAX_HELLO_BYTES = 2048;
   private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration BIND_TIMEOUT = Duration.ofSeconds(30);
 
   private final Address address;
   private final Address backendAddress;
@@ -34,10 +37,13 @@ final class ProcessProxy implements AutoCloseable {
     this.address = address;
     this.backendAddress = backendAddress;
     this.links = links;
-    for (int portOffset = 0; portOffset < Ports.PORTS_PER_PROCESS; portOffset++) {
-      ServerSocket listener = new ServerSocket();
-      listeners.add(listener);
-      listener.bind(new InetSocketAddress(address.host(), address.port() + portOffset), BACKLOG);
+    try {
+      for (int portOffset = 0; portOffset < Ports.PORTS_PER_PROCESS; portOffset++) {
+        listeners.add(bindListener(address.host(), address.port() + portOffset));
+      }
+    } catch (IOException | RuntimeException failure) {
+      close();
+      throw failure;
     }
     for (ServerSocket listener : listeners) {
       acceptors.add(Thread.startVirtualThread(() -> acceptConnections(listener)));
@@ -58,6 +64,18 @@ final class ProcessProxy implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A child that this JVM is starting briefly keeps a closed listener's descriptor open. */
+  private static ServerSocket bindListener(String host, int port) throws IOException {
+    Poller poller = new Poller(BIND_TIMEOUT, _ -> {});
+    while (true) {
+      try {
+        return new ServerSocket(port, BACKLOG, InetAddress.getAllByName(host)[0]);
+      } catch (BindException failure) {
+        poller.waitFor("port " + port + " of " + host + ": " + failure.getMessage());
+      }
     }
   }
 
