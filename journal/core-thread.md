@@ -3,7 +3,7 @@
 ## Design
 
 One Netty event loop owns the core and the peer connections, so a message reaches the core without a
-thread hand-off. The first event of a loop iteration queues the flush behind the iteration's other
+thread hand-off. The flush runs [at the end of the loop's iteration](#the-flush-starved-the-sockets), after its other
 work: when idle, each message is flushed at once, and when busy, batches form by themselves. The
 deadline timer is re-armed whenever the deadline changes. At first that was done only for an earlier
 one; [average-group.md](average-group.md) has the reason, and later measurements.
@@ -25,6 +25,40 @@ transport or the driver. There is none: a follower makes one `epoll_pwait2`, one
 kernel, mostly waking and switching threads. A wake-up costs about 170 µs here, against the 10 to
 30 µs expected of a loopback message. Nothing was changed. What remains is to wake less often: each
 read outside a batch costs a confirmation round with three followers.
+
+## The flush starved the sockets
+
+A rolling restart at 5,000 writes/s and 20,000 reads/s had a write p99 of 8.3 to 9.6 ms against a target of 8. Of the 650 to 1,200
+writes over 7.5 ms in a typical run, about 300 were at the two handovers, and a quarter overlapped a G1 pause in some process. The rest came in
+bursts of 10 to 20 ms. G1 was the first guess, and wrong. Idle 32-vCPU AMD EPYC VMs, one per series, with the variants in turn:
+`bench --scenario rolling-restart-hot --workload key-value --keys-per-group 10000 --preload --warm-up 5s --duration 6s`.
+
+| Series | Variant | Write p99, ms |
+| --- | --- | --- |
+| 1 | Unchanged | 8.1, 8.1 |
+| 1 | A young generation of 200 MiB | 9.3, 9.4 |
+| 1 | Volumes on tmpfs | 6.2, 8.3 |
+| 1 | One collector thread and `MaxTenuringThreshold=1` | 7.9, 7.9 |
+| 1 | Eight malloc arenas | 8.4, 8.4 |
+| 2 | Unchanged | 10.3*, 7.7, 7.9 |
+| 2 | One collector thread | 10.9*, 8.6, 8.0 |
+| 2 | `MaxTenuringThreshold=1` | 8.1, 7.5, 8.2 |
+| 2 | Transparent huge pages, at 13 MiB more per process | 7.2, 7.5, 7.6 |
+| 2 | Generational Shenandoah | 8.8, 8.8, 9.6 |
+| 2 | C1 only | 22, 17, 27 |
+| 3 | Unchanged: the flush is an ordinary task | 10.2, 9.2, 7.5, 8.7 |
+| 3 | The flush is a scheduled task with no delay | 6.5, 7.1, 7.2 |
+| 3 | **The flush is a tail task of the iteration** (chosen) | 6.8, 6.5, 6.5 |
+
+\* The vCPUs waited 20 s or more for the host.
+
+C1 only was meant to show the cost of C2's threads. Instead its bursts also came before the first restart, which suggested a queue that is unstable
+when code is slow. Netty reads its sockets only when its task queue is empty. A flush sends to three or four followers, and at this rate
+another read usually arrives meanwhile and queues the next flush. So the leader would keep sending rounds, and read no acknowledgement. That
+explanation is from the code and from series 3; the loop was not traced.
+
+The cost was measured together with [the client's changes](overload.md#a-shorter-queue), alternately. Top writes were 133, 166 and 192 thousand/s before
+and 143, 162 and 171 after; top reads were 2,046, 2,094 and 2,147 before and 2,119, 2,241 and 2,218 after.
 
 ## Failover
 

@@ -54,7 +54,7 @@ kept 95% of their top rate and the total 40%.
 
 Now `Backlog` counts a call from submission to completion, `OverloadDetector` looks at growth and delay, and
 `LoadShedder` gives overloaded reads and writes one limit. Callbacks are refused on the calling thread. Futures
-and nested submissions are refused on the I/O thread, because a retry would otherwise recurse. These changes
+and nested submissions were [at first](#recursive-retries) refused on the I/O thread. These changes
 were measured only together.
 
 The limit never falls during an overload. Throughput times a target delay spirals down whenever the latency
@@ -94,6 +94,51 @@ The final version against the first, in turn, on 8 vCPUs of a busy machine, tmpf
 The 15 s run misses 80%. In profiled runs all 8 vCPUs were busy, and the generator's sending threads took 1.5
 to 1.9 of them. One 16 KiB run had a new term; its logs were not kept, so the cause is unknown. The p99 of
 answered reads stays at 270 to 830 ms, from the backlog before detection.
+
+## A shorter queue
+
+On other VMs that version answered only 64, 86 and 70% of the top. CPU time per thread and collector logs, from six runs of the
+32-vCPU command above, three of them on tmpfs:
+
+| | Top | Overload |
+| --- | --- | --- |
+| Share of the time in which G1 paused the leader | 4 to 6% | 11 to 37%; median 28% |
+| The generator's cores | 3.0 to 3.3 | 7.2 to 11.9 |
+| Of those, its sending threads | 0 | 4.5 to 7.6 |
+
+No thread was saturated. 40 ms of work are about 28,000 requests, the leader decodes all of them, and every young collection copies them.
+The refusal path was the first suspect, but the sending threads' profile was flat: waking the I/O threads had 9 to 13%, and `submit` 5 to 8%.
+
+| Series | Variant | % of the top | Median answered read, ms | Leader's pauses in 1.6 s, ms |
+| --- | --- | --- | --- | --- |
+| 1 | The server decodes 4,096 requests, not 32,768 | 110, 86, 82 | 54, 93, 81 | 130, 141, 119 |
+| 1 | The client admits 10 ms of work | 50, 93, 89 | 31, 12, 13 | 283, 161, 218 |
+| 2 | 40 ms | 54, 103, 84 | 113, 45, 49 | 258, 403, 402 |
+| 2 | 20 ms | 61, 103, 95 | 42, 28, 29 | 203, 195, 269 |
+| 2 | 10 ms | 93, 86, 92 | 13, 11, 15 | 243, 210, 219 |
+| 2 | 10 ms, and delayed wake-ups from a backlog of 64 | 74, 96, 99 | 12, 12, 14 | 277, 226, 178 |
+| 2 | 10 ms, and four collector threads | 94, 90, 101 | 12, 12, 13 | 160, 169, 120 |
+| 2 | 10 ms, and transparent huge pages | 90, 100, 98 | 13, 13, 12 | 167, 148, 189 |
+| 3 | Before | 61, 75, 66 | 77, 55, 62 | |
+| 3 | **1,024 calls, within 10 to 40 ms** (chosen), with the next section and [the core's flush](core-thread.md#the-flush-starved-the-sockets) | 94, 95, 86 | 13, 12, 14 | |
+
+With the server's lower limit, reads fell to a tenth until the clients shed, apparently because writes took all of it. A fixed 10 ms seemed to cost a slow
+group: on 8 busy vCPUs with `--peer-round-trip 5ms` it answered 90, 97 and 117% against 111, 94 and 139%. The collector's cost depends on the number of
+requests, so the chosen limit is a number, and nothing changes below 25,600 calls/s per I/O thread.
+
+Single runs still miss 80%. Most bad ones were among a VM's first, with more system time and more waiting for the host. Page faults on memory that the VM
+had never touched are the suspect; that was not confirmed.
+
+## Recursive retries
+
+A refusal on the calling thread recurses if its callback retries. There were three guards: futures always went to the I/O thread, so did nested
+callbacks, and the inbox held at least 65,536 calls. A future that was retried while the inbox was full still recursed without a bound.
+
+| Option | Verdict |
+| --- | --- |
+| A depth counter or a trampoline | Misses futures: a dependent action of a failed future runs after `submit` has returned |
+| Every refusal on the I/O thread | The cost that admission on the caller's thread removed, and an unbounded inbox |
+| **Every 31st refusal of a thread goes to the I/O thread** | Chosen. The inbox grows at that fraction of the refusals while a callback blocks the I/O thread. |
 
 ## Many clients
 

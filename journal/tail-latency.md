@@ -116,3 +116,9 @@ differences are within the spread between runs:
 | Steady read p99 | 4.0, 3.5, 3.3 | 4.2, 3.4, 3.5 |
 | Top writes, thousand/s | 117, 153, 158 | 153, 184, 146 |
 | Top reads, thousand/s | 1,761, 2,048, 2,010 | 2,063, 1,997, 2,078 |
+
+## After compilation
+
+All of the above is from JVMs that were about 10 s old. With 90 s of warm-up for both systems, RejoinDB's write p99 fell from 5.4–5.9 to
+2.8–3.6, its read p99 from 4.0–4.3 to 1.7–2.2, and its cores from 1.3 to 0.7–0.8. etcd's p99s stayed at 3.9–4.7 and 3.4–4.0. So the order of the
+two depends on the JVMs' age, and the documentation reports both. The hot group's tail had [another cause](core-thread.md#the-flush-starved-the-sockets).
