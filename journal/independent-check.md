@@ -157,3 +157,41 @@ On 5 shared vCPUs of a 32-vCPU AMD EPYC VM. Each cell has the cluster without a 
 The Java client refuses calls by itself, which Python cannot see. At 362ce3c, `bench --writes-per-second 40000 --reads-per-second 60000`
 ran for 100 s on one group and 8 vCPUs, while the scheduler injected 17 pauses, kills, restarts, zombies and link cuts. Its 11.0
 million operations, with 2.57 million refused writes, had no violation. The median answered write took 7.8 s in that run.
+
+## After the full-disk fixes and the later end of a pass
+
+The README and `guarantees.md` have no new promise, so the audit is unchanged but for the wording of one log line. It ran once, at 4f79a68
+with seed 553768, on 5 shared vCPUs of a 32-vCPU AMD EPYC VM. Each row has 24 faults, and 21 checks that each failed on a falsified history.
+
+| Witness | Requests | Successful | Appends of unknown outcome (applied) | Overload refusals | Refusals checked | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| no | 782,633 | 394,693 | 4,138 (359) | 5,838 | 25,129 | 0 |
+| yes | 770,783 | 372,683 | 3,680 (446) | 6,375 | 18,514 | 0 |
+
+Only unit tests cover three new behaviors: the epoch of a restored backup, a repeated reply of pairs, and the Java client's inline refusals.
+
+Reading module `storage` and package `server.volume` found no loss of data, but [ways to wait forever for space](small-disks.md#a-disk-without-a-free-block).
+
+### Changed tests
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `HedgingCostTest` | Nine more seeds, the same limits | Stricter |
+| `LoadShedderTest` | 5 to 15 ms instead of 20 to 60 at the highest rate | The same tolerance around the new target |
+| `ResourceLimitsTest` | Exhaustion and eviction have a test each | Every assertion remains, and three are new |
+| The frontend's `FakeReplica` | A queue delay of one minute | No test of the frontend asserted on that delay |
+| `SiteScriptsTest` | No interval between rounds, and an assertion on the order | Stricter |
+| `CorruptionTest` | No wait for the flush of a dead process | As strict: it cannot compact |
+| `ForceRecoverTest` | The two best logs survive, instead of the leader's | As strict. The failed run's logs show the leader at 2:106, and the killed follower at 2:108 |
+
+The audit's own forced recovery keeps the leader's volume too. That is sound, because it follows a read of every key without load, and a
+leader applies only what it has synced.
+
+Two tests depended on the memtable's size, which is random from 3 to 4 MiB. A temporary build forced it to about 3 MiB.
+
+| Test | Dependence | Change |
+| --- | --- | --- |
+| `BackupRestoreTest` | It failed once: a flush split its value over two files, and the backup rightly copied only the damaged one | It expects that file's size |
+| `CorruptionTest.logDamageIsFoundAtRestart` | In 1 of 8 forced runs its value was flushed before the kill. It passed, but would not have after a segment roll | It corrupts a value in a new memtable |
+
+Each then passed six forced runs of six.
