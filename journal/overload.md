@@ -129,6 +129,10 @@ requests, so the chosen limit is a number, and nothing changes below 25,600 call
 Single runs still miss 80%. Most bad ones were among a VM's first, with more system time and more waiting for the host. Page faults on memory that the VM
 had never touched are the suspect; that was not confirmed.
 
+The scenario's first phase had a write p99 of 19 to 25 ms afterwards, against 12 to 17 on an earlier VM. That is no regression: the script starts the closed loop
+before it ends that phase. With the two steps swapped in a throwaway patch, the p99 was 5.8, 6.3 and 5.3 ms before these changes, and 6.0, 5.2 and 5.5 after.
+Those runs answered 75, 70 and 78% of the top before, and 138 (of a disturbed top), 81 and 82% after.
+
 ## Recursive retries
 
 A refusal on the calling thread recurses if its callback retries. There were three guards: futures always went to the I/O thread, so did nested
