@@ -46,8 +46,8 @@ final class OverloadScript implements Script {
 
   private static void startPhase(CheckedLoad load, String name, Pacing pacing) {
     load.markEvent(name);
-    load.changePacing(pacing);
     load.startPhase(name);
+    load.changePacing(pacing);
   }
 
   private static long countAnswers(Progress progress) {
