@@ -133,6 +133,10 @@ The scenario's first phase had a write p99 of 19 to 25 ms afterwards, against 12
 before it ends that phase. With the two steps swapped in a throwaway patch, the p99 was 5.8, 6.3 and 5.3 ms before these changes, and 6.0, 5.2 and 5.5 after.
 Those runs answered 75, 70 and 78% of the top before, and 138 (of a disturbed top), 81 and 82% after.
 
+The script now starts the phase first. Alternating with 0238234, that phase's p99 was 5.5, 4.6 and 4.9 ms against 13, 12 and 11. The overload phase answered
+79, 98 and 106% of the top against 150 (of a disturbed top), 78 and 91%, so in this series the gain in throughput is within the noise. The gain in latency is not:
+the median answered read took 13, 13 and 19 ms against 51, 54 and 48.
+
 ## Recursive retries
 
 A refusal on the calling thread recurses if its callback retries. There were three guards: futures always went to the I/O thread, so did nested
