@@ -60,6 +60,21 @@ explanation is from the code and from series 3; the loop was not traced.
 The cost was measured together with [the client's changes](overload.md#a-shorter-queue), alternately. Top writes were 133, 166 and 192 thousand/s before
 and 143, 162 and 171 after; top reads were 2,046, 2,094 and 2,147 before and 2,119, 2,241 and 2,218 after.
 
+A later check of what this costs elsewhere alternated 0238234 with 4b697f2, on two VMs. The first VM suggested a loss, but the new build's vCPUs
+waited 144 and 164 s for the host in its last two runs, against at most 83 s for the old one. The second VM, with waits of at most 26 s, showed none.
+
+| | VM | Before | After |
+| --- | --- | --- | --- |
+| Thousand writes/s | 1 | 94, 133, 163 | 156, 123, 153 |
+| Thousand reads/s | 1 | 1,973, 1,242, 2,182 | 1,615, 1,986, 2,118 |
+| The mix, thousand operations/s | 1 | 437, 552, 718 | 477, 393, 373 |
+| | 2 | 488, 576, 539, 594, 580 | 585, 622, 536, 677, 437 |
+| Rolling restart of an average group: write p99, ms | 1 | 10, 19, 9.4 | 11, 24, 18 |
+| | 2 | 9.7, 8.5, 9.0, 7.7, 9.3 | 9.4, 10.3, 8.4, 9.2, 8.8 |
+| Its longest stall, ms | 1 | 25, 30, 21 | 35, 43, 101 |
+| | 2 | 33, 33, 15, 26, 30 | 24, 29, 21, 25, 18 |
+| Stall when the leader is killed, ms | 1 | 76, 92, 54 | 69, 73, 82 |
+
 ## Failover
 
 The leader was killed with SIGKILL four times in each of two runs, with volumes on tmpfs. In the
