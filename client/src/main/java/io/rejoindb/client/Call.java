@@ -1,6 +1,7 @@
 package io.rejoindb.client;
 
 import io.netty.buffer.ByteBuf;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespEncoder;
 import java.lang.System.Logger.Level;
@@ -127,7 +128,7 @@ final class Call<T> implements Request {
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
         ErrorReplyException cause = new ErrorReplyException(error);
-        boolean isOverload = error.message().contains("overload");
+        boolean isOverload = OverloadErrors.isOverload(error);
         if (isOverload && !hasAmbiguousAttempt) {
           // The server must look up a token that later ones have overtaken, but not a new one.
           token = command.token;

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RejoinClientTest {
   private static final Command<Long> WRITE = Commands.increment("key", 1);
   private static final Command<Long> READ = Commands.getVersion("key");
-  private static final Reply OVERLOAD_ERROR = Reply.error("NOTAPPLIED overloaded");
+  private static final Reply OVERLOAD_ERROR = Reply.error("NOTAPPLIED overload: retry later");
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
   private FakeServer first;

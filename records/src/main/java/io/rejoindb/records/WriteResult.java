@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 
@@ -11,7 +12,7 @@ enum WriteResult {
   UNKNOWN;
 
   private static final Reply OVERLOAD_ERROR =
-      Reply.error("NOTAPPLIED the leader is overloaded; retry later");
+      OverloadErrors.createError("the leader is overloaded; retry later");
   private static final Reply UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME leadership was lost before the write committed");
 

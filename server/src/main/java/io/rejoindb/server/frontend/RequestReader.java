@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
 import io.rejoindb.resp.RequestLimits;
@@ -15,7 +16,7 @@ final class RequestReader {
   private static final RequestLimits OVERLOAD_LIMITS =
       new RequestLimits(MemoryBudget.ALLOWANCE_BYTES, 2 * MemoryBudget.ALLOWANCE_BYTES, 1 << 10);
   private static final Reply OVERLOAD_ERROR =
-      Reply.error("NOTAPPLIED overload: no memory is left for a request of this size; retry later");
+      OverloadErrors.createError("no memory is left for a request of this size; retry later");
 
   private static final int MAX_ANONYMOUS_COMMAND_COUNT = 100;
 

@@ -1,0 +1,16 @@
+package io.rejoindb.resp;
+
+/** The refusals that ask a client to send less. Their code is their first two words. */
+public final class OverloadErrors {
+  private static final String CODE = "NOTAPPLIED overload: ";
+
+  private OverloadErrors() {}
+
+  public static Reply createError(String explanation) {
+    return Reply.error(CODE + explanation);
+  }
+
+  public static boolean isOverload(Reply.SimpleError error) {
+    return error.message().startsWith(CODE);
+  }
+}
