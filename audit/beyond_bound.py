@@ -6,7 +6,7 @@ import time
 from . import keys, volumes
 from .client import Client
 from .injector import REFUSAL_SECONDS
-from .load import read_back
+from .load import read_back, write_versions
 
 
 def wipe_members(cluster, names):
@@ -34,6 +34,7 @@ def force_recovery(injector):
         send_probes(injector)
     cluster.run_tool("force-recover", "--group", 0, "--accept-data-loss")
     read_back(cluster, injector.history, "forced")
+    write_versions(cluster, injector.history, "forced_history")
 
 
 def repeat_bootstrap(injector, unspent_bootstrap_path):

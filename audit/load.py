@@ -76,3 +76,12 @@ def read_back(cluster, history, phase):
         for prefix in keys.WINDOW_PREFIXES:
             client.retry_command("RJ.RANGE", prefix, "LIMIT", 100)
     client.close()
+
+
+def write_versions(cluster, history, phase):
+    """Updates one key repeatedly, and reads each new version."""
+    key = keys.choose_key("version")
+    client = Client(cluster, history, phase)
+    for _ in range(100):
+        client.retry_command("RJ.TXN", key, "DO", 3, "SET", key, phase, "DO", 2, "RJ.VERSION", key)
+    client.close()

@@ -130,6 +130,11 @@ def truncate_backup(model):
     find_request(model, "GET", lambda r: r.command[1] == first_key, "restored").reply = None
 
 
+def repeat_restored_version(model):
+    first_request = find_request(model, "RJ.TXN", phase="first_restore")
+    find_request(model, "RJ.TXN", phase="second_restore").reply = first_request.reply
+
+
 def return_undocumented_error(model):
     find_request(model, "GET").reply = {"error": "CLUSTERDOWN falsified"}
 
@@ -155,6 +160,7 @@ MUTATIONS = {
     "watch": ignore_watch,
     "version_conditions": ignore_version_condition,
     "version_order": repeat_version,
+    "versions_across_histories": repeat_restored_version,
     "expired_keys_stay_expired": resurrect_key,
     "keys_expire_on_time": expire_early,
     "range_pages": drop_page_row,

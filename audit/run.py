@@ -1,4 +1,4 @@
-"""One run: faults under load, a read of everything, a restore, and faults beyond the bound."""
+"""One run: faults under load, a read of everything, two restores, and faults beyond the bound."""
 
 import contextlib
 import shutil
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import access, beyond_bound, faults
 from .cluster import Cluster
 from .injector import Injector
-from .load import create_mixed_load, read_back
+from .load import create_mixed_load, read_back, write_versions
 
 RESTORED_PORT_OFFSET = 100
 EXPECTED_EXIT_CODES = (0, -signal.SIGKILL, faults.SUPERSEDED_EXIT_CODE)
@@ -37,7 +37,8 @@ def run_audit(launcher, directory, base_port, witness_count, seed, selected_faul
         injector.wait_until_repaired()
         read_back(cluster, history, "final")
         injector.record_observation("replicas_identical", "verify", 0, cluster.run_tool("verify"))
-        read_backup(launcher, directory, base_port + RESTORED_PORT_OFFSET, history)
+        for phase in ("first_restore", "second_restore"):
+            restore_backup(injector, backup_directory, base_port + RESTORED_PORT_OFFSET, phase)
         beyond_bound.force_recovery(injector)
         access.observe_roles(injector)
         access.observe_secrets(injector, backup_directory)
@@ -71,10 +72,15 @@ def take_backup(injector, backup_directory):
     injector.wait_until_repaired()
 
 
-def read_backup(launcher, directory, base_port, history):
-    command = [launcher, "restore", "--backup", directory / "backup"]
-    command += ["--directory", directory / "restored", "--base-port", str(base_port)]
+def restore_backup(injector, backup_directory, base_port, phase):
+    launcher = injector.cluster.launcher
+    directory = backup_directory.with_name(phase)
+    command = [launcher, "restore", "--backup", backup_directory]
+    command += ["--directory", directory, "--base-port", str(base_port)]
     subprocess.run(command, check=True, capture_output=True)
-    with contextlib.closing(Cluster(launcher, directory / "restored")) as cluster:
+    with contextlib.closing(Cluster(launcher, directory)) as cluster:
         cluster.start_members(cluster.list_members())
-        read_back(cluster, history, "restored")
+        if phase == "first_restore":
+            read_back(cluster, injector.history, "restored")
+        write_versions(cluster, injector.history, phase)
+    shutil.rmtree(directory / "volumes")

@@ -1,6 +1,6 @@
 """Each check takes a Model of the history, and yields a description of every violation."""
 
-from . import backup, expiry, lists, registers, service, tokens, transactions, window
+from . import backup, expiry, histories, lists, registers, service, tokens, transactions, window
 
 CHECKS = {
     "acknowledged_writes_survive": lists.check_acknowledged_writes,
@@ -14,6 +14,7 @@ CHECKS = {
     "watch": transactions.check_watch,
     "version_conditions": transactions.check_version_conditions,
     "version_order": transactions.check_version_order,
+    "versions_across_histories": histories.check_versions,
     "expired_keys_stay_expired": expiry.check_resurrection,
     "keys_expire_on_time": expiry.check_expiry_times,
     "range_pages": window.check_pages,

@@ -2,6 +2,9 @@
 
 from .model import find_order_violations
 
+# The phases that write to a new history. Each continues the history of the load.
+NEW_HISTORY_PHASES = ("first_restore", "second_restore", "forced_history")
+
 
 def check_atomicity(model):
     for request in model.history.requests:
@@ -53,6 +56,8 @@ def check_version_order(model):
     """Versions rise with real time and with the order of a connection, across all slots."""
     operations = []
     for requests in model.requests_by_connection.values():
+        if requests[0].phase in NEW_HISTORY_PHASES:
+            continue
         last_version = 0
         for request in filter(has_new_version, requests):
             version = request.reply[1][-1]

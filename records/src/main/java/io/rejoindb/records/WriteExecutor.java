@@ -122,7 +122,7 @@ final class WriteExecutor {
         LockSupport.parkNanos(queue.refuseOverdueJobs());
       }
       if (lease != null && !isStopped) {
-        serve(new KeyspaceWriter(overlay, session.history().epoch(), options.tokenPolicy()));
+        serve(new KeyspaceWriter(overlay, session.history(), options.tokenPolicy()));
       }
     } catch (RuntimeException | Error failure) {
       failureHandler.accept(failure);

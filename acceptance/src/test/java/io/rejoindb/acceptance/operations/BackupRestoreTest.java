@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -116,6 +117,31 @@ class BackupRestoreTest {
   }
 
   @Test
+  void noVersionRepeatsInAnyOrderOfRestores() throws Exception {
+    LocalCluster original =
+        clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));
+    RejoinClient client = clusters.connect(original);
+    Path backups = clusters.createDirectory();
+    List<Long> versions = new ArrayList<>(updateOrder(client));
+    for (int i = 0; i < 2; i++) {
+      createBackup(original, backups);
+      versions.addAll(updateOrder(client));
+    }
+    long lastOriginalVersion = versions.getLast();
+
+    for (String name : List.of("backup-000002", "backup-000001", "backup-000001")) {
+      LocalCluster restored = restoreAndStart(backups.resolve(name));
+      List<Long> restoredVersions = updateOrder(clusters.connect(restored));
+      restored.killAll();
+      assertThat(restoredVersions).allMatch(version -> version > lastOriginalVersion);
+      versions.addAll(restoredVersions);
+      versions.addAll(updateOrder(client));
+    }
+
+    assertThat(versions).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aBackupOverTlsRestoresEveryGroup() throws Exception {
     LocalCluster original =
         clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of("tls.enabled", true));
@@ -166,6 +192,16 @@ class BackupRestoreTest {
       client.execute(Commands.set("count", Integer.toString(number)));
       acknowledgedCount.set(number);
     }
+  }
+
+  /** Updates one key several times, and returns its versions. */
+  private static List<Long> updateOrder(RejoinClient client) {
+    List<Long> versions = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      client.execute(Commands.set("order", "value " + i));
+      versions.add(client.execute(Commands.getVersion("order")));
+    }
+    return versions;
   }
 
   private static void restartLeader(LocalCluster cluster) throws Exception {

@@ -157,12 +157,12 @@ public final class ClusterRestore {
     }
   }
 
-  /** From a lower epoch, a forced recovery would reuse the versions of the writes that it loses. */
+  /** The original has issued further versions of the backup's epoch, so this takes the next. */
   private History createHistory(GroupBackup group) throws IOException {
     int epoch =
         VersionEpochs.readEpoch(
             repository.getDisk(), BackupRepository.getGroupDirectory(backupName, group.group()));
-    return History.createInitial(HistoryId.draw(random)).advanceToEpoch(epoch, random);
+    return History.createInitial(HistoryId.draw(random)).advanceToEpoch(epoch + 1, random);
   }
 
   private void installCheckpoint(Volume volume, GroupBackup group) throws IOException {

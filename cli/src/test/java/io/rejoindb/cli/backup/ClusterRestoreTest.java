@@ -9,6 +9,7 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,10 +45,9 @@ class ClusterRestoreTest {
   @TempDir Path backups;
   @TempDir Path targets;
 
-  /** From a lower epoch, a later forced recovery would reuse the versions of the lost writes. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void theNewHistoryContinuesInTheEpochOfTheRecordVersions(int epoch) throws IOException {
+  void theNewHistoryTakesTheEpochAfterThatOfTheRecordVersions(int epoch) throws IOException {
     createBackup(epoch);
 
     // The second restore verifies that the first has not modified the backup.
@@ -57,7 +58,7 @@ class ClusterRestoreTest {
         VolumeReport report =
             VolumeInspector.inspectVolume(
                 disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
-        assertThat(report.states().get(GROUP).history().epoch()).isEqualTo(epoch);
+        assertThat(report.states().get(GROUP).history().epoch()).isEqualTo(epoch + 1);
       }
     }
   }
@@ -84,10 +85,12 @@ class ClusterRestoreTest {
 
   private static void writeCheckpoint(LocalDisk disk, String directory, int epoch)
       throws IOException {
+    Random random = new Random(1);
+    History history = History.createInitial(HistoryId.draw(random)).advanceToEpoch(epoch, random);
     disk.createDirectory("store");
     try (var store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, "store")) {
       var keyspace =
-          new KeyspaceWriter(new RowOverlay(store.getLatestRows()), epoch, TokenPolicy.DEFAULT);
+          new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
       keyspace.putString(new byte[] {'k'}, null, new byte[] {'v'}, StoredRecord.NO_EXPIRY);
       store.apply(List.of(new DataEntry(POSITION, keyspace.sealEntry())));
       store.checkpoint(directory);

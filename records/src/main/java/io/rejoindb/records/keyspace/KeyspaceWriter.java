@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -35,19 +36,15 @@ public final class KeyspaceWriter extends KeyspaceReader {
   private final CreationLog creationLog = new CreationLog();
   private long requestStartBytes;
 
-  /**
-   * Creates the writer of a session.
-   *
-   * @param epoch the number of times that the group's history was forcibly recovered
-   */
-  public KeyspaceWriter(RowOverlay overlay, long epoch, TokenPolicy tokenPolicy) {
+  /** Creates the writer of a session in {@code history}. */
+  public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
     super(overlay, 0);
     this.overlay = overlay;
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
-    metadata.lastVersion = Math.max(metadata.lastVersion, VersionEpochs.getBaseVersion(epoch));
+    VersionEpochs.enterHistory(history, overlay, metadata);
   }
 
   /**

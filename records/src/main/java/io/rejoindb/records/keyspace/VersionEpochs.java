@@ -1,24 +1,57 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
 
-/** Gives each epoch of a history its own range of versions, so a forced recovery reuses none. */
+/**
+ * Keeps the versions of different histories apart. Each epoch has its own range, so a history's
+ * versions exceed those of its ancestors. Histories of one epoch, such as two restores of a backup,
+ * cannot know of each other, so each starts at a random offset in the first half of the range.
+ */
 public final class VersionEpochs {
-  /** Leaves 11 years at 200,000 writes per second to each epoch, and 128 epochs below 2^53. */
+  /** Half a range lasts 5 years at 200,000 writes per second, and 128 ranges are below 2^53. */
   private static final int EPOCH_SHIFT = 46;
+
+  private static final long OFFSET_MASK = (1L << (EPOCH_SHIFT - 1)) - 1;
+
+  /** Holds the id of the history that last started a range. */
+  private static final RowKey HISTORY_ROW =
+      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'h'));
 
   private VersionEpochs() {}
 
   /** Returns the epoch of the highest version in the checkpoint in {@code directory}. */
   public static int readEpoch(LocalDisk disk, String directory) throws IOException {
     byte[] row = RocksStoreFactory.readRow(disk, directory, RowKeys.METADATA);
-    return (int) (KeyspaceMetadata.decode(row).lastVersion >>> EPOCH_SHIFT);
+    return getEpoch(KeyspaceMetadata.decode(row).lastVersion);
   }
 
-  /** Returns the number that precedes the first version of {@code epoch}. */
-  static long getBaseVersion(long epoch) {
-    return epoch << EPOCH_SHIFT;
+  /** Moves {@code metadata} to the versions of {@code history}, unless an earlier leader has. */
+  static void enterHistory(History history, RowOverlay overlay, KeyspaceMetadata metadata) {
+    UUID id = history.id().value();
+    byte[] encodedId =
+        ByteBuffer.allocate(2 * Long.BYTES)
+            .putLong(id.getMostSignificantBits())
+            .putLong(id.getLeastSignificantBits())
+            .array();
+    if (history.epoch() == 0 || Arrays.equals(overlay.getValue(HISTORY_ROW), encodedId)) {
+      return;
+    }
+    long epoch = Math.max(history.epoch(), getEpoch(metadata.lastVersion) + 1);
+    long offset = id.getLeastSignificantBits() & OFFSET_MASK;
+    metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;
+    overlay.putRow(HISTORY_ROW, encodedId);
+  }
+
+  private static int getEpoch(long version) {
+    return (int) (version >>> EPOCH_SHIFT);
   }
 }

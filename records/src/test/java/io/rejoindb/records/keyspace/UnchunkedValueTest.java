@@ -4,11 +4,14 @@ import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowOverlay;
 import java.io.IOException;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +29,9 @@ class UnchunkedValueTest {
   void openKeyspace() throws IOException {
     new Random(1).nextBytes(value);
     store = (RocksStateStore) RocksStoreFactory.createOffline().openInMemory();
-    keyspace = new KeyspaceWriter(new RowOverlay(store.getLatestRows()), 0, TokenPolicy.DEFAULT);
+    History history = History.createInitial(new HistoryId(UUID.randomUUID()));
+    keyspace =
+        new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
   }
 
   @AfterEach

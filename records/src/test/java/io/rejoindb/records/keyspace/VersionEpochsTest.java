@@ -1,0 +1,74 @@
+package io.rejoindb.records.keyspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowOverlay;
+import java.io.IOException;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class VersionEpochsTest {
+  private static final long YEAR_OF_WRITES = 200_000L * 86_400 * 365;
+
+  private final Random random = new Random(1);
+  private final History initial = History.createInitial(HistoryId.draw(random));
+  @AutoClose private final RocksStateStore store;
+
+  VersionEpochsTest() throws IOException {
+    store = (RocksStateStore) RocksStoreFactory.createOffline().openInMemory();
+  }
+
+  @Test
+  void aNewLeaderContinuesTheVersionsOfItsHistory() {
+    History successor = initial.advanceToEpoch(1, random);
+
+    assertThat(allocateInEach(initial, initial)).isEqualTo(2);
+    assertThat(allocateInEach(successor, successor)).isEqualTo(allocateInEach(successor) + 1);
+  }
+
+  @Test
+  void successorsOfOneAncestorStartFarApart() {
+    long[] versions =
+        LongStream.generate(() -> allocateInEach(initial, initial.advanceToEpoch(1, random)))
+            .limit(20)
+            .sorted()
+            .toArray();
+
+    assertThat(versions[0]).isGreaterThan(YEAR_OF_WRITES);
+    for (int i = 1; i < versions.length; i++) {
+      assertThat(versions[i] - versions[i - 1]).isGreaterThan(1_000_000_000);
+    }
+  }
+
+  @Test
+  void aHistoryLeavesTheRangeOfVersionsThatAreAheadOfItsEpoch() {
+    History source = initial.advanceToEpoch(3, random);
+
+    assertThat(allocateInEach(source, initial.advanceToEpoch(1, random)))
+        .isGreaterThan(allocateInEach(source) + YEAR_OF_WRITES);
+  }
+
+  @Test
+  void versionsOfEpoch127AreExactAsDoubles() {
+    assertThat(allocateInEach(initial.advanceToEpoch(127, random)) + 5 * YEAR_OF_WRITES)
+        .isLessThan(1L << 53);
+  }
+
+  /** From an empty store, allocates a version in a session of each history. Returns the last. */
+  private long allocateInEach(History... histories) {
+    RowOverlay overlay = new RowOverlay(store.getLatestRows());
+    long version = 0;
+    for (History history : histories) {
+      KeyspaceWriter keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
+      version = keyspace.allocateVersion();
+      keyspace.sealEntry();
+    }
+    return version;
+  }
+}
