@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the values that {@link Encoder} writes. */
 public final class Decoder {
   private final ByteBuffer buffer;
+  private PeerProtocol protocol = PeerProtocol.V1;
 
   private Decoder(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -35,6 +36,16 @@ public final class Decoder {
     } catch (IllegalArgumentException invalid) {
       throw new MalformedDataException("invalid value: " + invalid.getMessage(), invalid);
     }
+  }
+
+  /** Reads the version of the values that follow. */
+  void readProtocol() {
+    protocol = PeerProtocol.fromNumber(readByte());
+  }
+
+  /** Returns whether the input has the fields of {@code version}. Disk formats have V1's only. */
+  boolean hasFieldsOf(PeerProtocol version) {
+    return protocol.isAtLeast(version);
   }
 
   /** Reads an unsigned byte. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
   private final @Nullable ByteBuffer buffer;
   private int byteCount;
+  private PeerProtocol protocol = PeerProtocol.V1;
 
   private Encoder(@Nullable ByteBuffer buffer) {
     this.buffer = buffer;
@@ -33,6 +34,17 @@ public final class Encoder {
     ByteBuffer buffer = ByteBuffer.allocate(computeSize(value, writer));
     encode(value, writer, buffer);
     return buffer.array();
+  }
+
+  /** Writes {@code version}, and uses it for the values that follow. */
+  void writeProtocol(PeerProtocol version) {
+    protocol = version;
+    writeByte(version.getNumber());
+  }
+
+  /** Returns whether the output has the fields of {@code version}. Disk formats have V1's only. */
+  boolean hasFieldsOf(PeerProtocol version) {
+    return protocol.isAtLeast(version);
   }
 
   public void writeByte(int value) {

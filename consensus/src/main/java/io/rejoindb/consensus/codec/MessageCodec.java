@@ -36,8 +36,6 @@ import java.nio.ByteBuffer;
 
 /** Encodes peer messages: the version, the envelope's fields, a type, and the message's fields. */
 public final class MessageCodec {
-  /** The version of the wire format. A message of any other version is rejected. */
-  public static final int VERSION = 1;
 
   /** The order is part of the wire format. */
   private enum Type {
@@ -59,14 +57,33 @@ public final class MessageCodec {
 
   private MessageCodec() {}
 
-  /** Returns the exact number of bytes that {@link #encode} writes. */
-  public static int getEncodedSize(Envelope envelope) {
-    return Encoder.computeSize(envelope, MessageCodec::writeEnvelope);
+  /** Returns the first version that has {@code message}. An earlier peer must not be sent it. */
+  public static PeerProtocol getFirstProtocol(Message message) {
+    return switch (message) {
+      case Append _,
+          AppendResponse _,
+          WitnessUpdate _,
+          Probe _,
+          Announcement _,
+          Supersession _,
+          VoteRequest _,
+          VoteResponse _,
+          TimeoutNow _,
+          SnapshotOffer _,
+          Prepare _,
+          Promise _ ->
+          PeerProtocol.V1;
+    };
   }
 
-  /** Writes {@code envelope} at the position of {@code buffer}. */
-  public static void encode(Envelope envelope, ByteBuffer buffer) {
-    Encoder.encode(envelope, MessageCodec::writeEnvelope, buffer);
+  /** Returns the exact number of bytes that {@link #encode} writes. */
+  public static int getEncodedSize(Envelope envelope, PeerProtocol protocol) {
+    return Encoder.computeSize(envelope, (out, value) -> writeEnvelope(out, value, protocol));
+  }
+
+  /** Writes {@code envelope} to {@code buffer}, without the fields that {@code protocol} lacks. */
+  public static void encode(Envelope envelope, PeerProtocol protocol, ByteBuffer buffer) {
+    Encoder.encode(envelope, (out, value) -> writeEnvelope(out, value, protocol), buffer);
   }
 
   /**
@@ -78,8 +95,8 @@ public final class MessageCodec {
     return Decoder.decode(buffer, MessageCodec::readEnvelope);
   }
 
-  private static void writeEnvelope(Encoder out, Envelope envelope) {
-    out.writeByte(VERSION);
+  private static void writeEnvelope(Encoder out, Envelope envelope, PeerProtocol protocol) {
+    out.writeProtocol(protocol);
     out.writeNullable(envelope.historyId(), ValueCodec::writeHistoryId);
     writeGenerationId(out, envelope.generation());
     writeTerm(out, envelope.term());
@@ -87,10 +104,7 @@ public final class MessageCodec {
   }
 
   private static Envelope readEnvelope(Decoder in) {
-    int version = in.readByte();
-    if (version != VERSION) {
-      throw new MalformedDataException("message version is " + version + ", expected " + VERSION);
-    }
+    in.readProtocol();
     return new Envelope(
         in.readNullable(ValueCodec::readHistoryId),
         readGenerationId(in),

@@ -81,8 +81,9 @@ class MessageCodecTest {
   }
 
   private static ByteBuffer encode(Envelope envelope) {
-    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope));
-    MessageCodec.encode(envelope, buffer);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope, PeerProtocol.LATEST));
+    MessageCodec.encode(envelope, PeerProtocol.LATEST, buffer);
     assertThat(buffer.remaining()).isZero();
     return buffer.flip();
   }

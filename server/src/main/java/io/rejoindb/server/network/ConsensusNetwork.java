@@ -142,7 +142,9 @@ public final class ConsensusNetwork {
 
   private void addChannel(Channel channel, @Nullable Address dialedAddress) {
     ProcessInfo remote = PeerConnector.getRemote(channel);
-    Link link = links.computeIfAbsent(remote.instanceId(), _ -> new Link(remote));
+    Link link =
+        links.computeIfAbsent(
+            remote.instanceId(), _ -> new Link(remote, PeerConnector.getProtocol(channel)));
     channel.pipeline().addLast(new FrameHandler(link));
     link.addChannel(channel, dialedAddress);
     link.sendCoreList(coreList);

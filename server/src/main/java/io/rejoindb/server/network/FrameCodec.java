@@ -3,6 +3,7 @@ package io.rejoindb.server.network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Peer;
@@ -21,9 +22,17 @@ final class FrameCodec {
 
   private FrameCodec() {}
 
-  static ByteBuf encode(Frame frame, ByteBufAllocator allocator) {
+  /** Returns the first version that has {@code frame}. */
+  static PeerProtocol getFirstProtocol(Frame frame) {
     return switch (frame) {
-      case Frame.CoreMessage message -> encodeMessage(message, allocator);
+      case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
+      case Frame.CoreList _, Frame.AddressList _ -> PeerProtocol.V1;
+    };
+  }
+
+  static ByteBuf encode(Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
+    return switch (frame) {
+      case Frame.CoreMessage message -> encodeMessage(message, protocol, allocator);
       case Frame.CoreList list -> {
         ByteBuf output = allocator.ioBuffer().writeByte(CORE_LIST).writeLong(list.version());
         for (HostedCore core : list.cores()) {
@@ -58,13 +67,16 @@ final class FrameCodec {
   }
 
   /** Copies entry payloads once, into the direct buffer that the socket is written from. */
-  private static ByteBuf encodeMessage(Frame.CoreMessage message, ByteBufAllocator allocator) {
-    int envelopeLength = MessageCodec.getEncodedSize(message.envelope());
+  private static ByteBuf encodeMessage(
+      Frame.CoreMessage message, PeerProtocol protocol, ByteBufAllocator allocator) {
+    int envelopeLength = MessageCodec.getEncodedSize(message.envelope(), protocol);
     ByteBuf output = allocator.ioBuffer(MESSAGE_HEADER_LENGTH + envelopeLength);
     output.writeByte(CORE_MESSAGE);
     output.writeInt(message.senderNumber()).writeInt(message.recipientNumber());
     MessageCodec.encode(
-        message.envelope(), output.internalNioBuffer(MESSAGE_HEADER_LENGTH, envelopeLength));
+        message.envelope(),
+        protocol,
+        output.internalNioBuffer(MESSAGE_HEADER_LENGTH, envelopeLength));
     return output.writerIndex(MESSAGE_HEADER_LENGTH + envelopeLength);
   }
 

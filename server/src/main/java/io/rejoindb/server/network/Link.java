@@ -2,6 +2,7 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.transport.PeerTransport;
@@ -31,6 +32,7 @@ final class Link {
   static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(40 << 20, 48 << 20);
 
   private final ProcessInfo remote;
+  private final PeerProtocol protocol;
   private final long creationNanos = System.nanoTime();
   private final List<Channel> channels = new ArrayList<>(2);
   private final SequencedSet<Address> addresses = new LinkedHashSet<>();
@@ -38,7 +40,8 @@ final class Link {
   private long coreListVersion = -1;
   private boolean flushPending;
 
-  Link(ProcessInfo remote) {
+  Link(ProcessInfo remote, PeerProtocol protocol) {
+    this.protocol = protocol;
     this.remote = remote;
     addresses.add(remote.address());
   }
@@ -106,11 +109,13 @@ final class Link {
     return !channels.isEmpty();
   }
 
-  /** Queues {@code frame} until {@link #flush}, or drops it if the queue is full. */
+  /**
+   * Queues {@code frame} until {@link #flush}, unless the queue is full or the peer predates it.
+   */
   void write(Frame frame) {
     Channel channel = channels.getFirst();
-    if (channel.isWritable()) {
-      channel.write(FrameCodec.encode(frame, channel.alloc()), channel.voidPromise());
+    if (channel.isWritable() && protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
+      channel.write(FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
       flushPending = true;
     }
   }
@@ -127,7 +132,8 @@ final class Link {
    */
   void sendCoreList(Frame.CoreList list) {
     for (Channel channel : channels) {
-      channel.writeAndFlush(FrameCodec.encode(list, channel.alloc()), channel.voidPromise());
+      channel.writeAndFlush(
+          FrameCodec.encode(list, protocol, channel.alloc()), channel.voidPromise());
     }
   }
 

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -26,7 +27,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static final AttributeKey<Result> RESULT = AttributeKey.valueOf(Handshake.class, "result");
 
   /** What the handshake proved. Both ends have the same random {@code connectionId}. */
-  record Result(Purpose purpose, ProcessInfo remote, UUID connectionId) {}
+  record Result(Purpose purpose, ProcessInfo remote, UUID connectionId, PeerProtocol protocol) {}
 
   /** What an initiator asks for. */
   record Request(Purpose purpose, MemberName recipient) {}
@@ -133,7 +134,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       send(context, computeProof(context, false, local, remote));
     }
     UUID connectionId = (initiator ? local : remote).hello().nonce();
-    Result result = new Result(remote.hello().purpose(), remote.hello().sender(), connectionId);
+    Result result =
+        new Result(
+            remote.hello().purpose(),
+            remote.hello().sender(),
+            connectionId,
+            remote.hello().maxProtocol());
     context.channel().attr(RESULT).set(result);
     context
         .pipeline()
@@ -158,7 +164,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             credentials.getClusterId(),
             credentials.getSelf(),
             recipient,
-            credentials.drawNonce());
+            credentials.drawNonce(),
+            PeerProtocol.LATEST);
     ByteBuf frame = Unpooled.buffer();
     hello.encode(frame);
     sent = new Greeting(hello, ByteBufUtil.getBytes(frame));

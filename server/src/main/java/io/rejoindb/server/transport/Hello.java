@@ -1,6 +1,7 @@
 package io.rejoindb.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.UUID;
@@ -10,26 +11,36 @@ import java.util.UUID;
  *
  * @param recipient the name that the sender expects at the other end
  * @param nonce the sender's challenge, new for each connection
+ * @param maxProtocol the highest version that the sender supports
  */
 public record Hello(
-    Purpose purpose, ClusterId clusterId, ProcessInfo sender, MemberName recipient, UUID nonce) {
-  /** The version of everything that is sent over a peer connection. */
-  static final int PROTOCOL_VERSION = 1;
+    Purpose purpose,
+    ClusterId clusterId,
+    ProcessInfo sender,
+    MemberName recipient,
+    UUID nonce,
+    PeerProtocol maxProtocol) {
+  /**
+   * The lowest version that the sender supports. Version 1 rejects any other value in this field,
+   * and ignores the bytes after the nonce, so {@code maxProtocol} is sent there.
+   */
+  static final int MIN_PROTOCOL_VERSION = 1;
 
   private static final int MAGIC = 0x524A4442; // "RJDB"
 
   void encode(ByteBuf output) {
-    output.writeInt(MAGIC).writeShort(PROTOCOL_VERSION).writeByte(purpose.ordinal());
+    output.writeInt(MAGIC).writeShort(MIN_PROTOCOL_VERSION).writeByte(purpose.ordinal());
     WireFields.writeName(output, sender.name());
     WireFields.writeName(output, recipient);
     WireFields.writeUuid(output, clusterId.value());
     WireFields.writeUuid(output, sender.instanceId());
     WireFields.writeAddress(output, sender.address());
     WireFields.writeUuid(output, nonce);
+    output.writeShort(maxProtocol.getNumber());
   }
 
   /**
-   * Decodes a frame without its length prefix.
+   * Decodes a frame without its length prefix. A later build's version is reduced to this build's.
    *
    * @throws HandshakeException if the frame is malformed or has another protocol version
    */
@@ -38,7 +49,7 @@ public record Hello(
       if (frame.readInt() != MAGIC) {
         throw new HandshakeException(Rejection.MALFORMED_FRAME);
       }
-      if (frame.readUnsignedShort() != PROTOCOL_VERSION) {
+      if (frame.readUnsignedShort() != MIN_PROTOCOL_VERSION) {
         throw new HandshakeException(Rejection.UNSUPPORTED_VERSION);
       }
       Purpose purpose = WireFields.readEnum(frame, Purpose.values());
@@ -47,7 +58,13 @@ public record Hello(
       ClusterId clusterId = new ClusterId(WireFields.readUuid(frame));
       ProcessInfo sender =
           new ProcessInfo(senderName, WireFields.readUuid(frame), WireFields.readAddress(frame));
-      return new Hello(purpose, clusterId, sender, recipient, WireFields.readUuid(frame));
+      UUID nonce = WireFields.readUuid(frame);
+      PeerProtocol maxProtocol =
+          frame.isReadable()
+              ? PeerProtocol.fromNumber(
+                  Math.min(frame.readUnsignedShort(), PeerProtocol.LATEST.getNumber()))
+              : PeerProtocol.V1;
+      return new Hello(purpose, clusterId, sender, recipient, nonce, maxProtocol);
     } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
       throw new HandshakeException(Rejection.MALFORMED_FRAME);
     }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.transport;
 
 import io.netty.channel.Channel;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.concurrent.CompletableFuture;
@@ -27,5 +28,10 @@ public interface PeerConnector {
   /** Returns the authenticated process at the other end of {@code channel}. */
   static ProcessInfo getRemote(Channel channel) {
     return channel.attr(Handshake.RESULT).get().remote();
+  }
+
+  /** Returns the version that both ends of an authenticated {@code channel} use. */
+  static PeerProtocol getProtocol(Channel channel) {
+    return channel.attr(Handshake.RESULT).get().protocol();
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.server.warmup;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
@@ -61,8 +62,9 @@ final class MemoryCore implements Network, ReplicaListener {
 
   @Override
   public void send(Peer peer, Envelope envelope) {
-    ByteBuffer encoded = ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope));
-    MessageCodec.encode(envelope, encoded);
+    ByteBuffer encoded =
+        ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope, PeerProtocol.LATEST));
+    MessageCodec.encode(envelope, PeerProtocol.LATEST, encoded);
     group
         .getCore(peer.name())
         .submitEvent(

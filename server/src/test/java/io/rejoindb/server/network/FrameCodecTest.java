@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
@@ -68,7 +69,7 @@ class FrameCodecTest {
   }
 
   private static byte[] encodeFrame(Frame frame) {
-    ByteBuf encoded = FrameCodec.encode(frame, ByteBufAllocator.DEFAULT);
+    ByteBuf encoded = FrameCodec.encode(frame, PeerProtocol.LATEST, ByteBufAllocator.DEFAULT);
     byte[] bytes = ByteBufUtil.getBytes(encoded);
     encoded.release();
     return bytes;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
@@ -202,8 +203,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   }
 
   private static Envelope reencode(Envelope envelope) {
-    ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope));
-    MessageCodec.encode(envelope, buffer);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(MessageCodec.getEncodedSize(envelope, PeerProtocol.LATEST));
+    MessageCodec.encode(envelope, PeerProtocol.LATEST, buffer);
     return MessageCodec.decode(buffer.flip());
   }
 

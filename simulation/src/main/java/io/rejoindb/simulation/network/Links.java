@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.network;
 
 import io.rejoindb.consensus.codec.MessageCodec;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -28,7 +29,9 @@ public final class Links {
 
   long getTransferTime(Address destination, Envelope envelope) {
     long rate = bytesPerSecond[destination.port() - 1];
-    return rate == 0 ? 0 : MessageCodec.getEncodedSize(envelope) * EventLoop.SECOND / rate;
+    return rate == 0
+        ? 0
+        : MessageCodec.getEncodedSize(envelope, PeerProtocol.LATEST) * EventLoop.SECOND / rate;
   }
 
   public boolean canSend(Address source, Address destination) {
