@@ -25,6 +25,12 @@ final class EarlyInput extends ChannelInboundHandlerAdapter {
     events.add(event);
   }
 
+  /** A reset arrives even while reading is off. Unhandled, Netty would log each one. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
   /** Passes everything to the handlers that have been added since. */
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
