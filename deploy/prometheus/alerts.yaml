@@ -45,3 +45,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.member }} has not become a voter"
+      - alert: RejoindbCertificateExpiring
+        expr: min by (job) (rejoindb_certificate_expiry_time_seconds) - time() < 7 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A TLS certificate in use expires in {{ $value | humanizeDuration }}"

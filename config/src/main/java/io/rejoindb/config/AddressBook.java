@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,10 @@ public final class AddressBook {
   private final @Nullable Path file;
   private final String template;
   private volatile Map<MemberName, Address> listedAddresses = Map.of();
+
+  /** Includes the names that the file no longer lists, because it may be incompletely written. */
+  private final Map<MemberName, Address> lastListedAddresses = new ConcurrentHashMap<>();
+
   private @Nullable FileVersion loadedVersion;
 
   private AddressBook(ClusterLayout layout, @Nullable Path file, String template) {
@@ -45,10 +50,17 @@ public final class AddressBook {
     return book;
   }
 
+  public boolean hasFile() {
+    return file != null;
+  }
+
   public Optional<Address> findAddress(MemberName name) {
+    if (template.isEmpty()) {
+      return Optional.ofNullable(lastListedAddresses.get(name));
+    }
     Address address = listedAddresses.get(name);
-    return address != null || template.isEmpty()
-        ? Optional.ofNullable(address)
+    return address != null
+        ? Optional.of(address)
         : Optional.of(Ports.parseAddress(template.replace(NAME_PLACEHOLDER, name.value())));
   }
 
@@ -77,6 +89,7 @@ public final class AddressBook {
     }
     Map<MemberName, Address> previousAddresses = listedAddresses;
     listedAddresses = AddressFile.readAddresses(file);
+    lastListedAddresses.putAll(listedAddresses);
     loadedVersion = version;
     return !listedAddresses.equals(previousAddresses);
   }

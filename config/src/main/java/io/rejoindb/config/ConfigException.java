@@ -3,7 +3,7 @@ package io.rejoindb.config;
 import java.nio.file.Path;
 
 /** A configuration file is unreadable or invalid. The message is complete and holds no secret. */
-public final class ConfigException extends RuntimeException {
+public sealed class ConfigException extends RuntimeException permits TemporaryConfigException {
   private static final long serialVersionUID = 1L;
 
   public ConfigException(String message) {

@@ -50,7 +50,7 @@ public final class TextFiles {
   }
 
   /** Like {@link #readText}, but refuses a file that every user of the machine can read. */
-  static String readSecretText(Path file) {
+  public static String readSecretText(Path file) {
     try {
       if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
         throw new ConfigException(
@@ -113,13 +113,15 @@ public final class TextFiles {
   }
 
   private static ConfigException describeReadFailure(Path file, IOException failure) {
+    if (failure instanceof CharacterCodingException) {
+      return new ConfigException(file + ": not valid UTF-8; save the file as UTF-8", failure);
+    }
     String cause =
         switch (failure) {
           case NoSuchFileException _ -> "no such file";
           case AccessDeniedException _ -> "permission denied";
-          case CharacterCodingException _ -> "not valid UTF-8; save the file as UTF-8";
           default -> "cannot be read: " + failure.getMessage();
         };
-    return new ConfigException(file + ": " + cause, failure);
+    return new TemporaryConfigException(file + ": " + cause, failure);
   }
 }

@@ -67,6 +67,22 @@ class AddressBookTest {
   }
 
   @Test
+  void keepsTheAddressesThatATruncatedFileLacks() throws IOException {
+    AddressBook book =
+        AddressBook.open(
+            createConfig(""), writeAddresses("orders-0-0 db1:7000\norders-0-1 db2:7000\n"));
+
+    writeAddresses("");
+    book.reload();
+    assertThat(book.findAddress(FIRST)).contains(new Address("db1", 7000));
+    writeAddresses("orders-0-0 db3:7000\n");
+    book.reload();
+
+    assertThat(book.findAddress(FIRST)).contains(new Address("db3", 7000));
+    assertThat(book.findAddress(SECOND)).contains(new Address("db2", 7000));
+  }
+
+  @Test
   void usesTheTemplateForUnlistedNames() throws IOException {
     AddressBook book =
         AddressBook.open(createConfig("{name}.db:7000"), writeAddresses("orders-0-0 db1:7100"));

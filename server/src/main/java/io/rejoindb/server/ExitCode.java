@@ -4,7 +4,7 @@ package io.rejoindb.server;
 public enum ExitCode {
   /** It was asked to stop, and did so in order. */
   STOPPED(0),
-  /** The command line, the configuration or a secret is invalid. A restart does not help. */
+  /** The command line, the configuration or a secret is invalid. */
   INVALID_CONFIGURATION(2),
   /** The volume returned an I/O error, or was renamed, replaced or removed. */
   VOLUME_FAILED(4),
@@ -14,7 +14,9 @@ public enum ExitCode {
    */
   SUPERSEDED(5),
   /** An invariant was violated. A restart is safe. */
-  INTERNAL_ERROR(70);
+  INTERNAL_ERROR(70),
+  /** The configuration file is unreadable: its path is wrong, or it is not mounted yet. */
+  CONFIGURATION_UNAVAILABLE(75);
 
   private final int value;
 

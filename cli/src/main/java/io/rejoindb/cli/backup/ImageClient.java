@@ -36,7 +36,7 @@ final class ImageClient implements AutoCloseable {
             self,
             config.getSecrets().readClusterSecret(),
             new SecureRandom());
-    TransportSecurity security = TransportSecurity.create(config);
+    TransportSecurity security = TransportSecurity.createOutboundOnly(config);
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
   }
 

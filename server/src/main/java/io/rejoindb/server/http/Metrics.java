@@ -47,6 +47,15 @@ final class Metrics {
         "When the process had read its configuration, since the epoch.",
         labels,
         startTime.toEpochMilli() / 1e3);
+    transport
+        .getSecurity()
+        .findCertificateExpiryTime()
+        .ifPresent(time ->
+            metrics.samples.addGauge(
+                "certificate_expiry_time_seconds",
+                "When the TLS certificate in use, or one of its issuers, expires, since the epoch.",
+                labels,
+                time.getEpochSecond()));
     for (ProcessStatus.Core core : status.cores()) {
       metrics.addCore(labels.add("group", core.group().toString()), core.status());
     }

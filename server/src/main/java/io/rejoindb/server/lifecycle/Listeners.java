@@ -5,12 +5,14 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.server.http.HttpChannelInitializer;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.transport.Channels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +24,8 @@ final class Listeners {
   /** By then, about a second, a holder that started at the same time has bound its own ports. */
   private static final int LOCK_ATTEMPTS_BEFORE_HTTP = 20;
 
+  private static final int BIND_ATTEMPTS_PER_ADDRESS_CHECK = 10;
+
   private final Node node;
   private final Member member;
   private final List<PortListener> requiredListeners;
@@ -31,6 +35,7 @@ final class Listeners {
   private final EventLoop httpEventLoop = Channels.createEventLoop("http-io");
 
   private int lockAttemptCount;
+  private int failedBindCount;
   private boolean listening;
 
   Listeners(Node node, Member member) {
@@ -61,14 +66,20 @@ final class Listeners {
                     .bind(address));
   }
 
-  /** Returns false, and reports it in the node's state, if one of the ports is in use. */
+  /**
+   * Returns false, and reports it in the node's state, if one of the ports cannot be bound yet.
+   *
+   * @throws TemporaryConfigException if the process has to start over with another address
+   */
   boolean bindRequiredPorts() {
     for (PortListener listener : requiredListeners) {
-      if (!listener.tryBind()) {
+      Optional<String> failure = listener.tryBind();
+      if (failure.isPresent()) {
         node.setState(
-            NodeState.Phase.WAITING_FOR_PORT,
-            LifecycleEvent.WAITING_FOR_PORT,
-            "another process listens on " + listener);
+            NodeState.Phase.WAITING_FOR_PORT, LifecycleEvent.WAITING_FOR_PORT, failure.get());
+        if (++failedBindCount % BIND_ATTEMPTS_PER_ADDRESS_CHECK == 0) {
+          checkAddressUnchanged();
+        }
         return false;
       }
     }
@@ -78,6 +89,16 @@ final class Listeners {
       member.onPortsBound();
     }
     return true;
+  }
+
+  /** An outdated address may belong to another member, which never releases the port. */
+  private void checkAddressUnchanged() {
+    ListenAddresses current = StartInputs.read(node.getOptions()).addresses();
+    if (!current.equals(node.getListenAddresses())) {
+      throw new TemporaryConfigException(
+          "the listen address has changed to %s (%s)"
+              .formatted(current.listenAddress(), current.host().getHostAddress()));
+    }
   }
 
   void bindHttpPort() {

@@ -60,7 +60,7 @@ final class Node implements NodeHandle {
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
   private volatile @Nullable String diskFullReason;
 
-  /** Reads the configuration, and throws {@link ConfigException} if it is invalid. */
+  /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
   Node(ServerOptions options, Signals signals, EventLog eventLog) {
     this.options = options;
     this.signals = signals;
@@ -74,15 +74,22 @@ final class Node implements NodeHandle {
               return loop;
             },
             getBlockingExecutor());
-    config = ClusterConfig.load(options.configFile());
-    groups = findGroups(config, options);
-    addressBook = AddressBook.open(config, options.addressFile());
-    addresses = ListenAddresses.resolve(options, addressBook);
+    StartInputs inputs;
+    try {
+      inputs = StartInputs.read(options);
+    } catch (ConfigException unusable) {
+      startedLoop.join().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      throw unusable;
+    }
+    config = inputs.config();
+    groups = inputs.groups();
+    addressBook = inputs.addressBook();
+    addresses = inputs.addresses();
     random = new SecureRandom();
     UUID instanceId = new UUID(random.nextLong(), random.nextLong());
     ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
-    byte[] secret = config.getSecrets().readClusterSecret();
-    security = TransportSecurity.create(config);
+    byte[] secret = inputs.clusterSecret();
+    security = inputs.security();
     Credentials credentials = new Credentials(config.getClusterId(), self, secret, random);
     eventLoop = startedLoop.join();
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
@@ -96,24 +103,6 @@ final class Node implements NodeHandle {
     coreHost =
         new CoreHost(
             self, eventLoop, network, config.getTiming(), random, eventLog, signals::raiseFailure);
-  }
-
-  private static List<GroupId> findGroups(ClusterConfig config, ServerOptions options) {
-    MemberName name = options.name();
-    List<GroupId> groups = config.getLayout().getGroupsOf(name);
-    if (groups.isEmpty()) {
-      throw new ConfigException(
-          "--name %s is not a member of the cluster in %s; its names have the form %s"
-              .formatted(
-                  name, config.getFile(), config.getLayout().getMemberName(new GroupId(0), 0)));
-    }
-    boolean witness = config.getLayout().isWitness(name);
-    if (witness != (options.kind() == MemberKind.WITNESS)) {
-      throw new ConfigException(
-          "--name %s must be started with the %s command"
-              .formatted(name, witness ? "witness" : "replica"));
-    }
-    return groups;
   }
 
   ServerOptions getOptions() {

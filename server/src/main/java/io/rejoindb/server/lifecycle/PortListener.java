@@ -5,11 +5,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.unix.Errors;
 import io.rejoindb.config.ConfigException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A listening socket whose port an earlier process may still hold. */
 final class PortListener {
+  private static final int NEGATIVE_EACCES = -13;
   private static final int NEGATIVE_EADDRINUSE = -98;
 
   private final InetSocketAddress address;
@@ -22,24 +24,27 @@ final class PortListener {
   }
 
   /**
-   * Binds the port unless that is done, and returns false if it is in use.
+   * Binds the port unless that is done, and returns the reason if it cannot be bound yet.
    *
-   * @throws ConfigException if the address cannot be bound for another cause
+   * @throws ConfigException if this process is not permitted to bind it
    */
-  boolean tryBind() {
+  Optional<String> tryBind() {
     if (channel != null) {
-      return true;
+      return Optional.empty();
     }
     ChannelFuture binding = binder.apply(address).awaitUninterruptibly();
     if (binding.isSuccess()) {
       channel = binding.channel();
-      return true;
+      return Optional.empty();
     }
-    if (binding.cause() instanceof Errors.NativeIoException error
-        && error.expectedErr() == NEGATIVE_EADDRINUSE) {
-      return false;
-    }
-    throw new ConfigException("cannot listen on " + this + ": " + binding.cause().getMessage());
+    int errorCode =
+        binding.cause() instanceof Errors.NativeIoException error ? error.expectedErr() : 0;
+    String reason = "cannot listen on " + this + ": " + binding.cause().getMessage();
+    return switch (errorCode) {
+      case NEGATIVE_EACCES -> throw new ConfigException(reason);
+      case NEGATIVE_EADDRINUSE -> Optional.of("another process listens on " + this);
+      default -> Optional.of(reason);
+    };
   }
 
   void close() {

@@ -1,22 +1,27 @@
 package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.node.EventLog;
 import io.rejoindb.server.node.LifecycleEvent;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a replica or witness. It touches no JVM-wide state, so tests can run several. */
 public final class ServerProcess {
   private static final Duration LOG_CLOSE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final ServerOptions options;
   private final Consumer<String> output;
   private final Signals signals = new Signals();
   private final EventLog eventLog;
+  private @Nullable Node latestNode;
 
   /** Creates a process that writes its log lines to {@code output}. */
   public ServerProcess(ServerOptions options, Consumer<String> output) {
@@ -28,14 +33,14 @@ public final class ServerProcess {
   /** Runs on the calling thread until the process must exit. */
   public ExitCode run() throws InterruptedException {
     try {
-      Node node = new Node(options, signals, eventLog);
-      Signal.Exit exit = runNode(node);
-      node.logEvent(
-          getEvent(exit.code()), "exit code " + exit.code().getValue() + ": " + exit.detail());
+      Signal.Exit exit = runWhenInputsAreUsable();
+      logEvent(getEvent(exit.code()), "exit code " + exit.code().getValue() + ": " + exit.detail());
       return exit.code();
     } catch (ConfigException invalid) {
       output.accept("rejoindb: " + invalid.getMessage());
-      return ExitCode.INVALID_CONFIGURATION;
+      return invalid instanceof TemporaryConfigException
+          ? ExitCode.CONFIGURATION_UNAVAILABLE
+          : ExitCode.INVALID_CONFIGURATION;
     } finally {
       eventLog.close(LOG_CLOSE_TIMEOUT);
     }
@@ -49,6 +54,37 @@ public final class ServerProcess {
   /** Makes {@link #run} return because of an unexpected exception. Any thread may call it. */
   public void reportFailure(Throwable failure) {
     signals.raiseFailure(failure);
+  }
+
+  private Signal.Exit runWhenInputsAreUsable() throws InterruptedException {
+    String lastReason = "";
+    while (true) {
+      try {
+        latestNode = new Node(options, signals, eventLog);
+        return runNode(latestNode);
+      } catch (TemporaryConfigException unusable) {
+        // A mistyped --config must fail at once. Its exit code makes a scheduler try again.
+        if (!Files.isRegularFile(options.configFile()) || !Files.isReadable(options.configFile())) {
+          throw unusable;
+        }
+        String reason = String.valueOf(unusable.getMessage());
+        if (!reason.equals(lastReason)) {
+          lastReason = reason;
+          logEvent(LifecycleEvent.WAITING_TO_START, reason);
+        }
+      }
+      if (signals.awaitSignal(RETRY_INTERVAL) instanceof Signal.Exit exit) {
+        return exit;
+      }
+    }
+  }
+
+  private void logEvent(LifecycleEvent event, String detail) {
+    if (latestNode == null) {
+      eventLog.logEvent(null, event, detail);
+    } else {
+      latestNode.logEvent(event, detail);
+    }
   }
 
   private Signal.Exit runNode(Node node) throws InterruptedException {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a process from the volume's lock to its exit, as often as it has to reopen the volume. */
@@ -52,7 +53,12 @@ final class Supervisor {
   /** Returns once the process must exit. It then holds neither a port nor the volume's lock. */
   Signal.Exit run() throws InterruptedException {
     try {
-      createMissingDirectory();
+      while (!prepareDirectory()) {
+        if (pollSignal() instanceof Signal.Exit exit) {
+          return exit;
+        }
+      }
+      node.setState(Phase.STARTING, "");
       while (true) {
         if (signals.awaitSignal(attemptStart()) instanceof Signal.Exit exit) {
           return exit;
@@ -71,6 +77,30 @@ final class Supervisor {
     return failure.getClass() == IOException.class
         ? String.valueOf(failure.getMessage())
         : failure.toString();
+  }
+
+  /**
+   * Returns false, and reports it in the node's state, while the volume appears not to be mounted:
+   * its directory cannot be created, or is empty and not writable.
+   */
+  private boolean prepareDirectory() {
+    try {
+      createMissingDirectory();
+      if (Files.isDirectory(directory) && !Files.isWritable(directory)) {
+        try (Stream<Path> children = Files.list(directory)) {
+          if (children.findAny().isEmpty()) {
+            throw new IOException("it is empty and not writable");
+          }
+        }
+      }
+      return true;
+    } catch (IOException failure) {
+      node.setState(
+          Phase.STARTING,
+          LifecycleEvent.WAITING_TO_START,
+          "volume " + directory + " is not available: " + describeFailure(failure));
+      return false;
+    }
   }
 
   private void createMissingDirectory() throws IOException {

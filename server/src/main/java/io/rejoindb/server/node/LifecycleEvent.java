@@ -2,6 +2,8 @@ package io.rejoindb.server.node;
 
 /** The kinds of events that the process logs itself, besides those of its cores. */
 public enum LifecycleEvent {
+  /** A file, the listen address or the volume directory is not usable yet. */
+  WAITING_TO_START,
   LISTENING,
   WAITING_FOR_PORT,
   WAITING_FOR_LOCK,

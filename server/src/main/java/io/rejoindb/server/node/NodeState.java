@@ -12,7 +12,7 @@ public record NodeState(Phase phase, String reason) {
     STARTING,
     /** Another process holds the volume's lock. */
     WAITING_FOR_LOCK,
-    /** Another process listens on the client port or the peer port. */
+    /** The client port or the peer port cannot be bound yet. */
     WAITING_FOR_PORT,
     /** The volume's file system has no free space. A running core waits for it. */
     DISK_FULL,

@@ -61,6 +61,10 @@ public final class PeerTransport implements PeerConnector {
     return channel.attr(Handshake.RESULT).get().connectionId();
   }
 
+  public TransportSecurity getSecurity() {
+    return security;
+  }
+
   public ProcessInfo getSelf() {
     return credentials.getSelf();
   }

@@ -2,16 +2,16 @@ package io.rejoindb.server.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
 import io.rejoindb.config.TlsFiles;
-import java.io.ByteArrayInputStream;
+import io.rejoindb.server.transport.TlsContexts.PemContents;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Arrays;
+import java.time.Instant;
+import java.util.Optional;
 import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SSLException;
 
 /**
  * TLS from PEM files that may be replaced at any time. Thread-safe.
@@ -24,23 +24,36 @@ public final class TlsSecurity implements TransportSecurity {
   private static final String EXPORTER_LABEL = "EXPORTER-Channel-Binding"; // RFC 9266
   private static final int BINDING_LENGTH = 32;
 
-  private record PemContents(byte[] certificate, byte[] privateKey, byte[] authorities) {
-    boolean hasSameBytes(PemContents other) {
-      return Arrays.equals(certificate, other.certificate)
-          && Arrays.equals(privateKey, other.privateKey)
-          && Arrays.equals(authorities, other.authorities);
-    }
-  }
-
-  private record Contexts(PemContents contents, SslContext server, SslContext client) {}
-
   private final TlsFiles files;
-  private volatile Contexts contexts;
+  private volatile TlsContexts contexts;
 
   /** Reads the files, and throws {@link ConfigException} if they are missing or invalid. */
   public TlsSecurity(TlsFiles files) {
     this.files = files;
-    this.contexts = createContexts(readContents(files), files);
+    this.contexts = TlsContexts.create(PemContents.read(files), files);
+  }
+
+  /** Returns the security of a tool that only dials, and therefore reads only the authorities. */
+  static TransportSecurity createOutboundOnly(TlsFiles files) {
+    SslContext context;
+    try {
+      context =
+          TlsContexts.createClientContext(
+              TlsContexts.parseAuthorities(TextFiles.readText(files.caFile()), files));
+    } catch (SSLException e) {
+      throw new ConfigException(files.caFile() + " is invalid: " + e.getMessage(), e);
+    }
+    return new TransportSecurity() {
+      @Override
+      public void secureOutbound(Channel channel) {
+        channel.pipeline().addFirst(context.newHandler(channel.alloc()));
+      }
+
+      @Override
+      public byte[] getChannelBinding(Channel channel) throws IOException {
+        return exportChannelBinding(channel);
+      }
+    };
   }
 
   @Override
@@ -55,6 +68,10 @@ public final class TlsSecurity implements TransportSecurity {
 
   @Override
   public byte[] getChannelBinding(Channel channel) throws IOException {
+    return exportChannelBinding(channel);
+  }
+
+  private static byte[] exportChannelBinding(Channel channel) throws IOException {
     var session =
         (ExtendedSSLSession) channel.pipeline().get(SslHandler.class).engine().getSession();
     return session.exportKeyingMaterialData(EXPORTER_LABEL, null, BINDING_LENGTH);
@@ -62,47 +79,16 @@ public final class TlsSecurity implements TransportSecurity {
 
   @Override
   public boolean reload() {
-    PemContents contents = readContents(files);
-    if (contents.hasSameBytes(contexts.contents())) {
+    PemContents contents = PemContents.read(files);
+    if (contents.equals(contexts.contents()) && !Instant.now().isAfter(contexts.expiryTime())) {
       return false;
     }
-    contexts = createContexts(contents, files);
+    contexts = TlsContexts.create(contents, files);
     return true;
   }
 
-  private static PemContents readContents(TlsFiles files) {
-    try {
-      return new PemContents(
-          Files.readAllBytes(files.certificateFile()),
-          Files.readAllBytes(files.privateKeyFile()),
-          Files.readAllBytes(files.caFile()));
-    } catch (IOException e) {
-      throw new ConfigException("cannot read a TLS file: " + e);
-    }
-  }
-
-  private static Contexts createContexts(PemContents contents, TlsFiles files) {
-    try {
-      SslContext server =
-          SslContextBuilder.forServer(
-                  new ByteArrayInputStream(contents.certificate()),
-                  new ByteArrayInputStream(contents.privateKey()))
-              .sslProvider(SslProvider.JDK)
-              .protocols("TLSv1.3", "TLSv1.2")
-              .build();
-      SslContext client =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .protocols("TLSv1.3")
-              .trustManager(new ByteArrayInputStream(contents.authorities()))
-              .endpointIdentificationAlgorithm(null)
-              .build();
-      return new Contexts(contents, server, client);
-    } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigException(
-          "%s, %s or %s is invalid: %s"
-              .formatted(
-                  files.certificateFile(), files.privateKeyFile(), files.caFile(), e.getMessage()));
-    }
+  @Override
+  public Optional<Instant> findCertificateExpiryTime() {
+    return Optional.of(contexts.expiryTime());
   }
 }

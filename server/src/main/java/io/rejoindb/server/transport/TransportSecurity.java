@@ -3,6 +3,8 @@ package io.rejoindb.server.transport;
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterConfig;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
 
 /** The encryption of a process's connections. The defaults leave them in plain text. */
 public interface TransportSecurity {
@@ -11,6 +13,11 @@ public interface TransportSecurity {
   /** Returns the encryption that {@code config} selects. */
   static TransportSecurity create(ClusterConfig config) {
     return config.findTlsFiles().<TransportSecurity>map(TlsSecurity::new).orElse(PLAINTEXT);
+  }
+
+  /** Like {@link #create}, for a tool that accepts no connection and so needs no certificate. */
+  static TransportSecurity createOutboundOnly(ClusterConfig config) {
+    return config.findTlsFiles().map(TlsSecurity::createOutboundOnly).orElse(PLAINTEXT);
   }
 
   /** Puts the server side of the encryption first in the pipeline of a new inbound channel. */
@@ -28,9 +35,15 @@ public interface TransportSecurity {
    * Rereads modified certificate files for later connections, and returns whether there were any.
    * It blocks.
    *
-   * @throws io.rejoindb.config.ConfigException if they are invalid; the last ones remain in use
+   * @throws io.rejoindb.config.ConfigException if they are invalid as a set, or have expired; the
+   *     last valid ones remain in use
    */
   default boolean reload() {
     return false;
+  }
+
+  /** Returns when the certificate in use, or one that it depends on, expires. */
+  default Optional<Instant> findCertificateExpiryTime() {
+    return Optional.empty();
   }
 }

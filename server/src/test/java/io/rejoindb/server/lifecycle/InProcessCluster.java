@@ -10,6 +10,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.TlsFiles;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -142,6 +143,14 @@ final class InProcessCluster {
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .until(() -> sendToLeader(command), reply -> !reply.startsWith("-"));
+  }
+
+  static Map<String, Object> createTlsSettings(TlsFiles files) {
+    return Map.of(
+        "tls.enabled", true,
+        "tls.certificate_file", files.certificateFile().toString(),
+        "tls.private_key_file", files.privateKeyFile().toString(),
+        "tls.ca_file", files.caFile().toString());
   }
 
   static Poller createPoller() {

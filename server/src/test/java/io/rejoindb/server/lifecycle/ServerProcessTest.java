@@ -185,12 +185,7 @@ class ServerProcessTest {
   void formsAGroupOverTlsAndReloadsTheCertificates() throws Exception {
     Path tlsDirectory = directory.resolve("tls");
     var files = TestCertificates.writeFiles(tlsDirectory);
-    Map<String, Object> settings =
-        Map.of(
-            "tls.enabled", true,
-            "tls.certificate_file", files.certificateFile().toString(),
-            "tls.private_key_file", files.privateKeyFile().toString(),
-            "tls.ca_file", files.caFile().toString());
+    Map<String, Object> settings = InProcessCluster.createTlsSettings(files);
     cluster = new InProcessCluster(directory, new ClusterLayout("t", 1, 3, 0), settings);
 
     cluster.initialize();
@@ -200,16 +195,13 @@ class ServerProcessTest {
   }
 
   @Test
-  void explainsAnInvalidNameOrAddressAndCreatesNothing() throws Exception {
+  void explainsAnInvalidNameAndCreatesNothing() throws Exception {
     createCluster(1, 3, 0);
 
     Run unknownName = cluster.start("t-7-0");
-    Run noAddress = cluster.start("t-0-9");
 
     assertThat(unknownName.awaitExit()).isEqualTo(ExitCode.INVALID_CONFIGURATION);
     assertThat(unknownName.logLines()).singleElement().asString().contains("t-7-0 is not a member");
-    assertThat(noAddress.awaitExit()).isEqualTo(ExitCode.INVALID_CONFIGURATION);
-    assertThat(noAddress.logLines()).singleElement().asString().contains("--listen");
     assertThat(cluster.getVolume("t-7-0")).doesNotExist();
   }
 

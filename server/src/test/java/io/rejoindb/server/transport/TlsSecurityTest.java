@@ -1,7 +1,11 @@
 package io.rejoindb.server.transport;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
 import io.rejoindb.config.ConfigException;
@@ -9,6 +13,9 @@ import io.rejoindb.config.TlsFiles;
 import io.rejoindb.server.transport.TestProcess.Options;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class TlsSecurityTest {
@@ -72,9 +81,87 @@ class TlsSecurityTest {
   void keepsTheLastFilesWhenNewOnesAreInvalid() throws Exception {
     Files.writeString(files.privateKeyFile(), "truncated");
 
+    assertReloadFails("tls.key is invalid");
+  }
+
+  @Test
+  void usesANewSetOnlyOnceAllItsFilesHaveBeenReplaced() throws Exception {
+    TlsFiles renewed = TestCertificates.writeFiles(directory.resolve("renewed"));
+
+    Files.copy(renewed.certificateFile(), files.certificateFile(), REPLACE_EXISTING);
+    assertReloadFails("a chain to a valid authority");
+    Files.write(files.caFile(), Files.readAllBytes(renewed.caFile()), APPEND);
+    assertReloadFails("does not match the key");
+    Files.copy(renewed.privateKeyFile(), files.privateKeyFile(), REPLACE_EXISTING);
+
+    assertThat(security.reload()).isTrue();
+    try (TestProcess initiator = startInitiator(TlsSecurity.createOutboundOnly(renewed))) {
+      assertThat(connect(initiator).isActive()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-startdate -9d, -startdate -3d -validity 1, tls.crt: has expired",
+    "-startdate -9d, -startdate +1d, tls.crt: is not yet valid",
+    "-startdate -3d -validity 1, -startdate -3d, ca.crt: has no certificate"
+  })
+  void refusesACertificateOutsideItsValidityPeriod(
+      String authorityOptions, String serverOptions, String expectedMessage) throws Exception {
+    TestCertificates.writeChain(
+        directory, "-keyalg EC " + authorityOptions, "-keyalg EC " + serverOptions);
+
+    assertReloadFails(expectedMessage);
+  }
+
+  @Test
+  void refusesAnExpiredCertificateThatIsTrustedDirectly() throws Exception {
+    String validAuthority = Files.readString(files.caFile());
+    TestCertificates.writeChain(directory, "-keyalg EC -startdate -3d -validity 1");
+    Files.writeString(files.caFile(), validAuthority, APPEND);
+
+    assertReloadFails("tls.crt: has expired");
+  }
+
+  @Test
+  void loadsUnmodifiedFilesOnceTheyBecomeValid() throws Exception {
+    TestCertificates.writeChain(directory, "-keyalg EC -startdate +2S");
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptionsInstanceOf(ConfigException.class)
+        .until(security::reload);
+  }
+
+  @Test
+  void reportsTheFirstExpiryOfAChainAndRefusesATruncatedOne() throws Exception {
+    TestCertificates.writeChain(
+        directory, "-keyalg EC -validity 5", "-keyalg EC", "-keyalg RSA -keysize 2048");
+    String chain = Files.readString(files.certificateFile());
+
+    Files.writeString(files.certificateFile(), chain.substring(0, chain.length() - 100));
+    assertReloadFails("a chain to a valid authority");
+    Files.writeString(files.certificateFile(), chain);
+
+    assertThat(security.reload()).isTrue();
+    assertThat(security.findCertificateExpiryTime().orElseThrow())
+        .isCloseTo(Instant.now().plus(Duration.ofDays(5)), within(Duration.ofHours(2)));
+  }
+
+  @Test
+  void refusesAWorldReadableKey() throws Exception {
+    Files.setPosixFilePermissions(
+        files.privateKeyFile(), PosixFilePermissions.fromString("rw-r--r--"));
+
+    assertReloadFails("chmod 600");
+  }
+
+  /** Checks that the files are refused at a start and at a reload, and that the last set works. */
+  private void assertReloadFails(String expectedMessage) throws Exception {
+    assertThatThrownBy(() -> new TlsSecurity(files)).hasMessageContaining(expectedMessage);
     assertThatThrownBy(security::reload)
         .isInstanceOf(ConfigException.class)
-        .hasMessageContaining("tls.key");
+        .hasMessageContaining(expectedMessage);
     try (TestProcess initiator = startInitiator(security)) {
       assertThat(connect(initiator).isActive()).isTrue();
     }
