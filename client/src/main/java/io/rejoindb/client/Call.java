@@ -144,6 +144,10 @@ final class Call<T> implements Request {
         hasAmbiguousAttempt = false;
         onFinalError(error);
       }
+      case "TOKENREUSED" -> {
+        recordAnswer();
+        complete(() -> callback.onFailure(new TokenReusedException(command)));
+      }
       default -> onFinalError(error);
     }
   }

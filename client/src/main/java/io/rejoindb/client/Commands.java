@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -76,15 +77,20 @@ public final class Commands {
 
   /** Writes fields of a hash record and keeps its others. The result counts the new fields. */
   public static Command<Long> setFields(String key, Map<String, byte[]> fields) {
-    Arguments arguments = new Arguments("HSET", key);
-    fields.forEach((field, value) -> arguments.add(field).add(value));
-    return write(Replies::toLong, arguments);
+    return setSortedFields(key, fields, value -> value);
   }
 
   /** Like {@link #setFields}, for text values. */
   public static Command<Long> setTextFields(String key, Map<String, String> fields) {
+    return setSortedFields(key, fields, Arguments::encode);
+  }
+
+  /** A repeat with a token needs equal arguments, but equal maps iterate in different orders. */
+  private static <V> Command<Long> setSortedFields(
+      String key, Map<String, V> fields, Function<V, byte[]> valueEncoder) {
     Arguments arguments = new Arguments("HSET", key);
-    fields.forEach((field, value) -> arguments.add(field).add(value));
+    new TreeMap<>(fields)
+        .forEach((field, value) -> arguments.add(field).add(valueEncoder.apply(value)));
     return write(Replies::toLong, arguments);
   }
 

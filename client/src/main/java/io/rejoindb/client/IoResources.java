@@ -3,11 +3,10 @@ package io.rejoindb.client;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
@@ -26,12 +25,13 @@ final class IoResources implements AutoCloseable {
       Executors.newFixedThreadPool(
           LOOKUP_THREAD_COUNT, new DefaultThreadFactory("rejoindb-client-lookup", true));
 
+  @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
   IoResources(int ioThreadCount) {
+    DefaultThreadFactory threadFactory = new DefaultThreadFactory("rejoindb-client-io", true);
     eventLoopGroup =
-        new MultiThreadIoEventLoopGroup(
-            ioThreadCount,
-            new DefaultThreadFactory("rejoindb-client-io", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable()
+            ? new EpollEventLoopGroup(ioThreadCount, threadFactory)
+            : new NioEventLoopGroup(ioThreadCount, threadFactory);
   }
 
   List<EventLoop> getEventLoops() {

@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The write may have taken effect, or may still take effect. */
-public final class UnknownOutcomeException extends RejoinException {
+public sealed class UnknownOutcomeException extends RejoinException permits TokenReusedException {
   private static final long serialVersionUID = 1L;
 
   private final byte @Nullable [] token;

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -73,6 +75,34 @@ class RejoinClientTest {
 
     assertThat(results).allMatch(result -> result.join() == 1);
     assertThat(first.dataRequests.stream().map(request -> request.get(2)).distinct()).hasSize(2000);
+  }
+
+  @Test
+  void equalMapsGiveEqualRequestsInAnyIterationOrder() {
+    TreeMap<String, String> fields = new TreeMap<>(Map.of("a", "1", "b", "2", "c", "3"));
+
+    client.execute(Commands.setTextFields("key", fields).withToken("token"));
+    client.execute(Commands.setTextFields("key", fields.descendingMap()).withToken("token"));
+
+    assertThat(first.dataRequests.get(1)).isEqualTo(first.dataRequests.get(0));
+  }
+
+  @Test
+  void reusedTokenIsNotReportedAsNotApplied() {
+    first.script.add(Reply.error("TOKENREUSED the token was used with other arguments"));
+
+    assertThatThrownBy(() -> client.execute(WRITE.withToken("token")))
+        .isInstanceOfSatisfying(
+            TokenReusedException.class, failure -> assertThat(failure.getToken()).isEmpty());
+  }
+
+  @Test
+  void refusalThatOnlyMentionsOverloadIsRetriedWithItsToken() {
+    first.script.add(Reply.error("NOTAPPLIED no leader served; overload-0-1 is recovering"));
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.dataRequests.get(1)).isEqualTo(first.dataRequests.get(0));
   }
 
   @Test
