@@ -7,6 +7,7 @@ import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
@@ -17,17 +18,32 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link ProcessGateway} of a real cluster. */
 final class HttpGateway implements ProcessGateway {
   private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MISDIRECTED_REQUEST = 421;
+
+  /** A process answered, but not with the expected result. */
+  private static final class ResponseException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    final int statusCode;
+
+    ResponseException(int statusCode, String text, @Nullable Throwable cause) {
+      super("HTTP " + statusCode + ": " + sanitize(text), cause);
+      this.statusCode = statusCode;
+    }
+  }
 
   private final HttpTransport transport;
   private final AddressBook addressBook;
@@ -61,8 +77,19 @@ final class HttpGateway implements ProcessGateway {
     try {
       return Observation.ofStatus(address, call(name, address, request, ProcessStatus.class));
     } catch (IOException e) {
-      return Observation.ofFailure(name, address, HttpTransport.describeFailure(e));
+      return Observation.ofFailure(
+          name, address, new StatusFailure(classifyFailure(e), HttpTransport.describeFailure(e)));
     }
+  }
+
+  private static StatusFailure.Kind classifyFailure(IOException failure) {
+    return switch (failure) {
+      case ConnectException _ -> StatusFailure.Kind.NOT_LISTENING;
+      case ResponseException response when response.statusCode == MISDIRECTED_REQUEST ->
+          StatusFailure.Kind.NOT_LISTENING;
+      case ResponseException _, SSLException _ -> StatusFailure.Kind.REJECTED;
+      default -> StatusFailure.Kind.NO_ANSWER;
+    };
   }
 
   @Override
@@ -107,12 +134,12 @@ final class HttpGateway implements ProcessGateway {
       throws IOException {
     HttpTransport.Response response = transport.send(name, address, request);
     if (!response.isOk()) {
-      throw new IOException("HTTP " + response.statusCode() + ": " + sanitize(response.body()));
+      throw new ResponseException(response.statusCode(), response.body(), null);
     }
     try {
       return Json.parse(response.body(), responseType);
     } catch (IllegalArgumentException e) {
-      throw new IOException("the response is " + sanitize(String.valueOf(e.getMessage())), e);
+      throw new ResponseException(response.statusCode(), "the response is " + e.getMessage(), e);
     }
   }
 

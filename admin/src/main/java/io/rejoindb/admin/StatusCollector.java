@@ -65,7 +65,7 @@ final class StatusCollector {
   private static List<Target> findSeatTargets(GroupView view) {
     return view.getSeats().stream()
         .filter(
-            seat -> seat.address() != null && !seat.isAbsent() && !view.isOccupantObserved(seat))
+            seat -> seat.address() != null && !seat.isAbsent() && view.findOccupant(seat).isEmpty())
         .map(seat -> new Target(seat.name(), seat.address()))
         .toList();
   }
@@ -73,11 +73,7 @@ final class StatusCollector {
   private GroupView addSeatObservations(GroupView view) {
     GroupView result = view;
     for (Target target : findSeatTargets(view)) {
-      Observation observation = requireNonNull(observations.get(target));
-      // A process at the configured address is the scheduler's latest, so it takes precedence.
-      if (observation.status() != null && view.getObservation(target.name()).status() == null) {
-        result = result.withObservation(observation);
-      }
+      result = result.withObservation(requireNonNull(observations.get(target)));
     }
     return result;
   }

@@ -6,6 +6,7 @@ import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -150,7 +151,12 @@ public final class FakeCluster implements ProcessGateway {
     List<GroupId> groups = layout.getGroupsOf(name);
     FakeProcess process = processesByGroup.get(groups.getFirst()).get(name);
     if (!process.running || !process.address.equals(address)) {
-      return Observation.ofFailure(name, address, "connection refused");
+      return Observation.ofFailure(
+          name, address, new StatusFailure(StatusFailure.Kind.NOT_LISTENING, "connection refused"));
+    }
+    if (process.failureKind != null) {
+      return Observation.ofFailure(
+          name, address, new StatusFailure(process.failureKind, "scripted failure"));
     }
     List<ProcessStatus.Core> cores =
         process.state == ProcessStatus.State.WAITING_FOR_LOCK

@@ -1,6 +1,7 @@
 package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
@@ -25,6 +26,7 @@ public final class FakeProcess {
   public final MemberName name;
   public final MemberKind kind;
   public Address address;
+  public StatusFailure.Kind failureKind;
   public boolean running = true;
   public ProcessStatus.State state = ProcessStatus.State.RUNNING;
   public String detail = "";

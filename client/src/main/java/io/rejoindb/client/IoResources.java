@@ -28,10 +28,12 @@ final class IoResources implements AutoCloseable {
   @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
   IoResources(int ioThreadCount) {
     DefaultThreadFactory threadFactory = new DefaultThreadFactory("rejoindb-client-io", true);
-    eventLoopGroup =
-        Epoll.isAvailable()
-            ? new EpollEventLoopGroup(ioThreadCount, threadFactory)
-            : new NioEventLoopGroup(ioThreadCount, threadFactory);
+    // A conditional expression would have the type of a superclass that only Netty 4.2 has.
+    if (Epoll.isAvailable()) {
+      eventLoopGroup = new EpollEventLoopGroup(ioThreadCount, threadFactory);
+    } else {
+      eventLoopGroup = new NioEventLoopGroup(ioThreadCount, threadFactory);
+    }
   }
 
   List<EventLoop> getEventLoops() {

@@ -6,6 +6,7 @@ import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -94,6 +95,13 @@ public final class ForcedRecovery {
   }
 
   private static GroupView.Responder findBestLog(GroupView view) {
+    List<Observation> rejections = view.findDataObservations(Observation::isRejected);
+    if (!rejections.isEmpty()) {
+      throw new AdminException(
+          "%s is running and may have the best log of group %s, but gave no status (%s); repair that, or stop it"
+              .formatted(
+                  rejections.getFirst().name(), view.group(), rejections.getFirst().failure()));
+    }
     return view.getResponders().stream()
         .filter(responder -> responder.report().kind() == MemberKind.DATA)
         .filter(responder -> responder.core().membership() != null)

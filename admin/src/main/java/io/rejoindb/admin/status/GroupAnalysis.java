@@ -53,6 +53,7 @@ public final class GroupAnalysis {
     return new GroupStatus(
         view.group(),
         true,
+        false,
         leader.name(),
         leader.report().term(),
         countDataVoters(),
@@ -69,10 +70,17 @@ public final class GroupAnalysis {
 
   private GroupStatus analyzeUnavailable() {
     RecoveryObstacle obstacle = findObstacle().orElse(null);
-    Explanation explanation = addFullDisks(explainObstacle(obstacle));
+    List<Observation> unknownMembers = view.findDataObservations(Observation::isStateUnknown);
+    // One of them may lead, unless a member with the group's data reports that it cannot recover.
+    boolean unknown =
+        !unknownMembers.isEmpty()
+            && (obstacle == null || obstacle.kind() == RecoveryObstacle.Kind.NO_MEMBERSHIP);
+    Explanation explanation =
+        addFullDisks(unknown ? explainUnknownState(unknownMembers) : explainObstacle(obstacle));
     return new GroupStatus(
         view.group(),
         false,
+        unknown,
         null,
         responders.stream()
             .map(responder -> responder.report().term())
@@ -80,7 +88,7 @@ public final class GroupAnalysis {
         countDataVoters(),
         0,
         false,
-        findAwaitedMembers(obstacle),
+        unknown ? List.of() : findAwaitedMembers(obstacle),
         obstacle == null ? null : obstacle.kind(),
         explanation.reason(),
         explanation.advice(),
@@ -89,6 +97,15 @@ public final class GroupAnalysis {
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),
         members);
+  }
+
+  private static Explanation explainUnknownState(List<Observation> unknownMembers) {
+    return new Explanation(
+        "Its state is unknown, and it may be serving: %s gave no status (%s)."
+            .formatted(
+                StatusText.formatNames(unknownMembers.stream().map(Observation::name).toList()),
+                unknownMembers.getFirst().failure()),
+        "Check the password, the [tls] settings, the certificates' dates and the network from this machine. Restart nothing on this evidence.");
   }
 
   private static Explanation explainSpareVoters(int spareCount) {
@@ -162,9 +179,9 @@ public final class GroupAnalysis {
               "It waits for "
                   + names
                   + ", which may hold acknowledged writes that the others lack.",
-              "Start "
+              "Start, resume or reconnect "
                   + names
-                  + ", on any machine. Only if the volume is gone for good, use declare-lost.");
+                  + ". Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
@@ -201,7 +218,9 @@ public final class GroupAnalysis {
     }
     return members.stream()
             .allMatch(member -> member.witness() || member.state() == MemberState.UNREACHABLE)
-        ? new Explanation("None of its replicas is running.", "Start its replicas, in any order.")
+        ? new Explanation(
+            "None of its replicas is running at its configured address.",
+            "Update the addresses if the replicas have moved. Otherwise start them, in any order.")
         : new Explanation(
             "None of its replicas has opened its volume.", "See each member's reason.");
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one group.
  *
  * @param available whether a leader serves clients
+ * @param unknown whether no leader answered, but a member that gave no status may be one
  * @param voterCount the number of proven data voters
  * @param spareVoterCount how many more voters the leader hears from than it needs
  * @param healthy whether the group is available and every member is a proven voter
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record GroupStatus(
     GroupId id,
     boolean available,
+    boolean unknown,
     @Nullable MemberName leader,
     Term term,
     int voterCount,

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the processes of one group answered in one round of status requests. */
@@ -124,17 +125,38 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .orElseGet(() -> Observation.ofUnknownAddress(name));
   }
 
-  /** Returns whether the process that answered for the seat's name has the seat's generation. */
-  public boolean isOccupantObserved(Seat seat) {
-    return getObservation(seat.name())
-        .findCore(group)
-        .filter(core -> seat.isHeldBy(core.report().generation()))
-        .isPresent();
+  /** Returns the process that has the seat's generation, if it answered. */
+  public Optional<Responder> findOccupant(Seat seat) {
+    return getResponders().stream()
+        .filter(responder ->
+            responder.name().equals(seat.name()) && seat.isHeldBy(responder.report().generation()))
+        .findFirst();
   }
 
-  public GroupView withObservation(Observation replacement) {
-    Stream<Observation> others =
-        observations.stream().filter(observation -> !observation.name().equals(replacement.name()));
-    return new GroupView(group, layout, Stream.concat(others, Stream.of(replacement)).toList());
+  /** Returns the observations of the data members that satisfy {@code condition}. */
+  public List<Observation> findDataObservations(Predicate<Observation> condition) {
+    return getSeats().stream()
+        .filter(seat -> !seat.isWitness())
+        .map(seat -> getObservation(seat.name()))
+        .filter(condition)
+        .toList();
+  }
+
+  /**
+   * Adds what was found at a name's other address. It replaces a failure. A process at the
+   * configured address is the scheduler's latest, so it remains the name's observation, and its
+   * core remains the only one that counts.
+   */
+  public GroupView withObservation(Observation additional) {
+    Observation configured = getObservation(additional.name());
+    if (additional.status() == null || configured.findCore(group).isPresent()) {
+      return this;
+    }
+    List<Observation> combined = new ArrayList<>(observations);
+    if (configured.status() == null) {
+      combined.remove(configured);
+    }
+    combined.add(additional);
+    return new GroupView(group, layout, List.copyOf(combined));
   }
 }

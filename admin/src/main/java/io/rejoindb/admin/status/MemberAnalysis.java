@@ -40,14 +40,16 @@ final class MemberAnalysis {
             ? explainProcessState(requireNonNull(observation.status()))
             : verdict.reason(),
         seat.isWitness(),
-        lag);
+        lag,
+        observation.failure() == null ? null : observation.failure().kind());
   }
 
   private Verdict decideState(
       Seat seat, Observation observation, @Nullable ReplicaStatus core, @Nullable Long lag) {
     ProcessStatus process = observation.status();
     if (process == null) {
-      return new Verdict(MemberState.UNREACHABLE, explainUnreachable(seat, observation));
+      return new Verdict(
+          MemberState.UNREACHABLE, explainUnreachable(seat, requireNonNull(observation.failure())));
     }
     if (process.state() == ProcessStatus.State.REFUSED) {
       return new Verdict(
@@ -57,7 +59,7 @@ final class MemberAnalysis {
               + ". Restart it on its own volume or on an empty one, and keep the refused volume.");
     }
     if (core == null) {
-      return new Verdict(MemberState.UNPROVEN, explainProcessState(process));
+      return new Verdict(MemberState.UNPROVEN, explainMissingCore(seat, process));
     }
     Report report = core.report();
     if (process.snapshotCopy() != null && !report.has(Report.Flag.PROVEN)) {
@@ -82,23 +84,38 @@ final class MemberAnalysis {
         leads ? "Proven; serves clients." : explainFollower(seat, report));
   }
 
-  private String explainUnreachable(Seat seat, Observation observation) {
+  private String explainUnreachable(Seat seat, StatusFailure failure) {
     if (findFollower(seat).filter(FollowerStatus::responsive).isPresent()) {
-      return "No status (%s), but the leader hears from it. Check the address file and its HTTP port."
-          .formatted(observation.failure());
+      return "No status (%s), but the leader hears from it. Check the address file, its HTTP port, the password and TLS."
+          .formatted(failure);
     }
-    return "No status (%s). Start it, anywhere, on its own volume if that still exists."
-        .formatted(observation.failure());
+    return "No status (%s). ".formatted(failure)
+        + switch (failure.kind()) {
+          case NOT_LISTENING ->
+              "Unless it has moved, it is not running: start it, on its own volume if that still exists.";
+          case NO_ANSWER ->
+              "Its state is unknown: it may be paused, cut off, on a machine that is down, or expect TLS. Find out which before you replace it.";
+          case REJECTED ->
+              "A process runs at its address, in an unknown state. Check the password, the [tls] settings and the certificates' dates.";
+        };
+  }
+
+  /** Another process of this name may be the one that the group relies on, even its leader. */
+  private String explainMissingCore(Seat seat, ProcessStatus process) {
+    return view.findOccupant(seat)
+        .map(occupant ->
+            "A second process has this name, and counts for nothing (%s). Stop it, and leave the admitted process at %s running."
+                .formatted(process.detail(), occupant.observation().address()))
+        .orElseGet(() -> explainProcessState(process));
   }
 
   private static String explainProcessState(ProcessStatus process) {
     return switch (process.state()) {
-      case WAITING_FOR_LOCK ->
-          "It waits for its volume's lock: "
-              + process.detail()
-              + ". End the process that holds the lock; this one then continues.";
+      case WAITING_FOR_LOCK -> "It waits for a volume's lock: " + process.detail() + ".";
       case WAITING_FOR_PORT ->
-          "It waits for a port: " + process.detail() + ". End the process that uses it.";
+          "It waits for a port: "
+              + process.detail()
+              + ". Find out which process uses it: end an earlier process of this member, and otherwise give this one another port.";
       case DISK_FULL ->
           "Its disk is full: " + process.detail() + ". Free some space; it then continues.";
       case STOPPING -> "It is shutting down.";

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the number of the generation that the group admitted last, if known
  * @param reason why the member is in {@code state}, and what to do about it
  * @param lagEntryCount how many committed entries a data member's log lacks, if a leader exists
+ * @param failure why an unreachable member gave no status
  */
 public record MemberStatus(
     MemberName name,
@@ -18,4 +19,5 @@ public record MemberStatus(
     @Nullable Long generation,
     String reason,
     boolean witness,
-    @Nullable Long lagEntryCount) {}
+    @Nullable Long lagEntryCount,
+    StatusFailure.@Nullable Kind failure) {}

@@ -13,17 +13,30 @@ public record Observation(
     MemberName name,
     @Nullable Address address,
     @Nullable ProcessStatus status,
-    @Nullable String failure) {
+    @Nullable StatusFailure failure) {
   public static Observation ofStatus(Address address, ProcessStatus status) {
     return new Observation(status.name(), address, status, null);
   }
 
-  public static Observation ofFailure(MemberName name, Address address, String failure) {
+  public static Observation ofFailure(MemberName name, Address address, StatusFailure failure) {
     return new Observation(name, address, null, failure);
   }
 
   public static Observation ofUnknownAddress(MemberName name) {
-    return new Observation(name, null, null, "the address file does not list it");
+    return new Observation(
+        name,
+        null,
+        null,
+        new StatusFailure(StatusFailure.Kind.NO_ANSWER, "the address file does not list it"));
+  }
+
+  /** Returns whether there is neither a status nor evidence that the process is not running. */
+  public boolean isStateUnknown() {
+    return failure != null && failure.kind() != StatusFailure.Kind.NOT_LISTENING;
+  }
+
+  public boolean isRejected() {
+    return failure != null && failure.kind() == StatusFailure.Kind.REJECTED;
   }
 
   public boolean isDiskFull() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -75,16 +76,22 @@ public final class StatusText {
   }
 
   private static String formatSummary(ClusterStatus status) {
-    return "Cluster %s: %d of %s available, %d fully healthy.\n"
+    long unknownCount = status.groups().stream().filter(GroupStatus::unknown).count();
+    return "Cluster %s: %d of %s available, %d fully healthy%s.\n"
         .formatted(
             status.cluster(),
             status.availableGroupCount(),
             formatCount(status.groupCount(), "group"),
-            status.healthyGroupCount());
+            status.healthyGroupCount(),
+            unknownCount == 0 ? "" : ", " + unknownCount + " in an unknown state");
+  }
+
+  private static String getProblemLabel(GroupStatus group) {
+    return group.available() ? "degraded" : group.unknown() ? "unknown" : "unavailable";
   }
 
   private static String formatGroup(GroupStatus group) {
-    String label = group.healthy() ? "healthy" : group.available() ? "DEGRADED" : "UNAVAILABLE";
+    String label = group.healthy() ? "healthy" : getProblemLabel(group).toUpperCase(Locale.ROOT);
     StringBuilder text =
         new StringBuilder(
             "Group %s (slots %s, term %s): %s. %s\n"
@@ -113,9 +120,9 @@ public final class StatusText {
     Map<String, Set<Object>> namesByLabel = new LinkedHashMap<>();
     for (GroupStatus group : problems) {
       String label =
-          !group.available()
-              ? "unavailable groups"
-              : group.spareVoterCount() == 0 ? "groups with no spare voter" : "degraded groups";
+          group.available() && group.spareVoterCount() == 0
+              ? "groups with no spare voter"
+              : getProblemLabel(group) + " groups";
       namesByLabel.computeIfAbsent(label, _ -> new LinkedHashSet<>()).add(group.id());
     }
     problems.stream()
@@ -157,6 +164,7 @@ public final class StatusText {
   private static List<MemberName> listLossCandidates(GroupStatus group) {
     return group.members().stream()
         .filter(member -> member.state() == MemberState.UNREACHABLE)
+        .filter(member -> member.failure() != StatusFailure.Kind.REJECTED)
         .map(MemberStatus::name)
         .filter(group.waitingFor()::contains)
         .toList();

@@ -4,7 +4,8 @@ const REFRESH_INTERVAL_MS = 2000;
 const MAX_PROBLEM_COUNT = 12;
 // Worst first. The ids are CSS classes.
 const SEVERITIES = [
-  { id: "unavailable", label: "unavailable", matches: (group) => !group.available },
+  { id: "unavailable", label: "unavailable", matches: (group) => !group.available && !group.unknown },
+  { id: "unknown", label: "unknown", matches: (group) => group.unknown },
   { id: "no-spare", label: "no spare voter", matches: (group) => group.spare_voter_count === 0 },
   { id: "degraded", label: "degraded", matches: (group) => !group.healthy },
   { id: "healthy", label: "healthy", matches: () => true },

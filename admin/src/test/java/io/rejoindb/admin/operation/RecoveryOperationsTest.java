@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -76,6 +77,17 @@ class RecoveryOperationsTest {
     assertThat(cluster.sentActions)
         .extracting(sent -> sent.target().value())
         .containsExactly("orders-0-3");
+  }
+
+  @Test
+  void forcesNoRecoveryWithoutTheLogOfAMemberThatRejectsTheRequest() {
+    cluster.getProcess("orders-0-3").failureKind = StatusFailure.Kind.REJECTED;
+
+    assertThatThrownBy(() ->
+            new ForcedRecovery(cluster.client)
+                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
+        .hasMessageContaining("orders-0-3 is running and may have the best log");
+    assertThat(cluster.sentActions).isEmpty();
   }
 
   @Test

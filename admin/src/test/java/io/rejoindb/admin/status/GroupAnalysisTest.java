@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class GroupAnalysisTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -62,6 +64,24 @@ class GroupAnalysisTest {
             "\"state\":\"follower\"",
             "\"generation\":1",
             "\"reason\":");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO_ANSWER", "REJECTED"})
+  void groupWithoutStatusIsUnknownEvenIfAnEmptyMemberAnswers(StatusFailure.Kind kind) {
+    cluster.getProcesses(GROUP).forEach(process -> process.failureKind = kind);
+    FakeProcess emptyMember = cluster.getProcess("orders-0-4");
+    emptyMember.failureKind = null;
+    emptyMember.restart();
+    emptyMember.obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "");
+
+    ClusterStatus status = cluster.client.getStatus();
+
+    assertThat(status.groups().getFirst().unknown()).isTrue();
+    assertThat(status.groups().getFirst().waitingFor()).isEmpty();
+    assertThat(StatusText.formatCluster(status, "cluster.toml", true))
+        .contains("UNKNOWN", "1 in an unknown state")
+        .doesNotContainIgnoringCase("start it", "rejoindb init", "declare-lost", "not running");
   }
 
   @Test

@@ -40,10 +40,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
    * @throws VolumeLockedException if another process, or another {@code LocalDisk}, holds the lock
    */
   public static LocalDisk lock(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw new NoSuchFileException(directory.toString(), null, "volume is not a directory");
-    }
-    LocalDisk disk = new LocalDisk(directory.toAbsolutePath(), Libc.openDirectory(directory));
+    LocalDisk disk = openWithoutLock(directory);
     try {
       if (!Libc.tryLock(disk.descriptor)) {
         throw new VolumeLockedException(
@@ -54,6 +51,14 @@ public final class LocalDisk implements Disk, AutoCloseable {
       disk.close();
       throw failure;
     }
+  }
+
+  /** Opens an existing directory only for reading. Another process may be modifying it. */
+  public static LocalDisk openWithoutLock(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw new NoSuchFileException(directory.toString(), null, "volume is not a directory");
+    }
+    return new LocalDisk(directory.toAbsolutePath(), Libc.openDirectory(directory));
   }
 
   /** Does the one-time work of the first {@link #lock} ahead of it. */

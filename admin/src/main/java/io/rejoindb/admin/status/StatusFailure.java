@@ -1,0 +1,19 @@
+package io.rejoindb.admin.status;
+
+/** Why a process gave no status, and what follows from that. */
+public record StatusFailure(Kind kind, String detail) {
+  /** What a failure shows about the process. */
+  public enum Kind {
+    /** Its address refuses connections, or belongs to another member. It may run elsewhere. */
+    NOT_LISTENING,
+    /** Nothing: it may be paused, cut off, or on a machine that is down. */
+    NO_ANSWER,
+    /** A process accepted the connection, but not the password, TLS or the request. */
+    REJECTED
+  }
+
+  @Override
+  public String toString() {
+    return detail;
+  }
+}
