@@ -39,6 +39,13 @@ final class ChangeReader {
         : null;
   }
 
+  /** Returns the value of the current change, or the end of its range. */
+  byte[] copyOperand() {
+    byte[] operand = new byte[operandLength];
+    changes.get(changes.position() - operandLength, operand);
+    return operand;
+  }
+
   private int readLength() {
     int length = 0;
     for (int shift = 0; ; shift += 7) {

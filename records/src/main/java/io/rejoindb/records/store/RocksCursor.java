@@ -23,7 +23,8 @@ final class RocksCursor implements RowCursor {
   private boolean isStarted;
   private boolean hasHitSkipLimit;
 
-  private RocksCursor(RocksDB database, ReadOptions options, RowRange range, ScanOrder order) {
+  /** Creates a scan that owns {@code options}. */
+  RocksCursor(RocksDB database, ReadOptions options, RowRange range, ScanOrder order) {
     this.range = range;
     this.order = order;
     lowerBound = new Slice(range.start().bytes());

@@ -25,7 +25,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /** The applied state, in RocksDB. Its write-ahead log is off: the consensus log takes that role. */
-public final class RocksStateStore implements StateStore {
+public final class RocksStateStore implements StateStore, RowStore {
   /** A write batch starts with a sequence number, which RocksDB fills in, and a count. */
   private static final int BATCH_HEADER_SIZE = Long.BYTES + Integer.BYTES;
 
@@ -41,6 +41,7 @@ public final class RocksStateStore implements StateStore {
   private final WriteRateTuner tuner;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestOptions = new ReadOptions();
+  private final ReadOptions residentOptions = ResidentRows.createOptions();
   private final ReadOptions flushedOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final StampedLock leases = new StampedLock();
 
@@ -73,6 +74,7 @@ public final class RocksStateStore implements StateStore {
     return appliedRow.state();
   }
 
+  @Override
   public LogIndex getAppliedIndex() {
     return getAppliedState().position().index();
   }
@@ -151,13 +153,13 @@ public final class RocksStateStore implements StateStore {
     }
   }
 
-  /** Empties the cache of hot rows, and turns it on or off. */
+  @Override
   public void setCacheEnabled(boolean isEnabled) {
     source.cache().reset(isEnabled);
     source.gaps().clear();
   }
 
-  /** Returns the present state as far as it is cached. Reads throw {@link CacheMissException}. */
+  @Override
   public RowReader getCachedRows() {
     return new CachedRows(source.cache(), visibleSequence.get());
   }
@@ -184,7 +186,15 @@ public final class RocksStateStore implements StateStore {
     }
   }
 
-  /** Returns the present state, or null if the store is closed. */
+  @Override
+  public @Nullable RowView tryOpenResidentRows() {
+    StoreLease lease = tryLease();
+    return lease == null
+        ? null
+        : new ResidentRows(source, residentOptions, visibleSequence::get, lease);
+  }
+
+  @Override
   public @Nullable RowSnapshot tryOpenSnapshot() {
     StoreLease lease = tryLease();
     if (lease == null) {
@@ -282,6 +292,7 @@ public final class RocksStateStore implements StateStore {
     database.close();
     writeOptions.close();
     latestOptions.close();
+    residentOptions.close();
     flushedOptions.close();
     options.close();
   }

@@ -44,6 +44,7 @@ public final class RowOverlay implements RowReader {
     PendingRow row = bucket == null ? null : bucket.get(key);
     long deletionOrdinal = findFamilyDeletion(key);
     if (row != null && row.ordinal > deletionOrdinal) {
+      countWork(row.getSizeBytes());
       return row.change.operand();
     }
     return deletionOrdinal < 0 ? store.getValue(key) : null;
@@ -57,10 +58,24 @@ public final class RowOverlay implements RowReader {
         (order == ScanOrder.ASCENDING ? rows : rows.descendingMap())
             .values().stream()
                 .filter(row -> row.ordinal > deletionOrdinal)
-                .map(row -> row.change)
+                .map(this::visitRow)
                 .iterator();
     return new MergingCursor(
         changes, deletionOrdinal < 0 ? store.openCursor(range, order) : null, order);
+  }
+
+  @Override
+  public void countWork(long byteCount) {
+    store.countWork(byteCount);
+  }
+
+  /** Adds the changes of the open entry of {@code other}. */
+  public void addOpenChanges(RowOverlay other) {
+    for (PendingRow row : other.openEntry) {
+      if (!row.isReplaced) {
+        addChange(row.change);
+      }
+    }
   }
 
   public void putRow(RowKey key, byte[] value) {
@@ -136,8 +151,14 @@ public final class RowOverlay implements RowReader {
     }
   }
 
+  private RowChange visitRow(PendingRow row) {
+    countWork(row.getSizeBytes());
+    return row.change;
+  }
+
   private void addChange(RowChange change) {
     PendingRow row = new PendingRow(change, nextOrdinal++);
+    countWork(row.getSizeBytes());
     openEntry.add(row);
     openBytes += row.getSizeBytes();
     if (change.isFamilyDeletion()) {

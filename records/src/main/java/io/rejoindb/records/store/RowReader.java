@@ -9,4 +9,10 @@ public interface RowReader {
 
   /** Starts a scan of a range within one family. No row may be written until it is closed. */
   RowCursor openCursor(RowRange range, ScanOrder order);
+
+  /**
+   * Counts work that takes about as long as copying {@code byteCount} bytes. A reader with a limit
+   * on work throws an unchecked exception, which aborts the request.
+   */
+  default void countWork(long byteCount) {}
 }

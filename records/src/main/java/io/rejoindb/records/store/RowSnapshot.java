@@ -7,7 +7,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.Snapshot;
 
 /** The applied state at one moment. Reads may block on the disk. It keeps the store open. */
-public final class RowSnapshot implements RowReader, AutoCloseable {
+public final class RowSnapshot implements RowView {
   private final RowSource source;
   private final StoreLease lease;
   private final Snapshot snapshot;

@@ -5,6 +5,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -21,6 +22,9 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
       cache.offerValue(key, value, sequence, isPrefetch);
       return value;
     } catch (RocksDBException failure) {
+      if (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete) {
+        throw new CacheMissException(false);
+      }
       throw RocksFailures.translateUnchecked(failure);
     }
   }
