@@ -82,7 +82,8 @@ def ignore_version_condition(model):
 
 
 def repeat_version(model):
-    request = list(filter(transactions.has_new_version, model.history.requests))[-1]
+    requests = filter(transactions.has_new_version, model.history.requests)
+    request = [request for request in requests if request.phase == "load"][-1]
     request.reply = [1, [*request.reply[1][:-1], 1]]
 
 

@@ -2,6 +2,7 @@ package io.rejoindb.cli;
 
 import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
+import java.util.Locale;
 import java.util.Optional;
 
 /** The JVM entry point. */
@@ -9,6 +10,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Replies and reports have the same digits and separators under every locale.
+    Locale.setDefault(Locale.ROOT);
     // A replica's start does not load picocli.
     Optional<ServerOptions> serverOptions = ServerOptions.parse(arguments);
     System.exit(

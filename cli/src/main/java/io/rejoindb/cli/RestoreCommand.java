@@ -2,6 +2,7 @@ package io.rejoindb.cli;
 
 import io.rejoindb.cli.backup.ClusterRestore;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.PortableSettings;
 import io.rejoindb.consensus.model.ClusterId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,11 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestoreCommand implements Callable<Integer> {
-  private record Restored(ClusterId clusterId, String configFile, String volumesDirectory) {}
+  private record Restored(
+      ClusterId clusterId,
+      String configFile,
+      String volumesDirectory,
+      boolean hasOriginalSettings) {}
 
   @Mixin ReportOptions report;
 
@@ -44,22 +49,50 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The new cluster's name (default: the original's).")
   @Nullable String name;
 
+  @Option(
+      names = "--settings-from",
+      paramLabel = "FILE",
+      description = "A cluster.toml whose settings replace those of the backup.")
+  @Nullable Path settingsFile;
+
   @Mixin BasePortOption basePort;
 
   @Override
   public Integer call() throws IOException {
-    ClusterConfig config =
+    PortableSettings settings =
+        settingsFile == null ? null : PortableSettings.copyFrom(ClusterConfig.load(settingsFile));
+    ClusterRestore.Result result =
         ClusterRestore.restoreCluster(
-            backup, directory, name, basePort.value, report::printProgress);
+            backup, directory, name, settings, basePort.value, report::printProgress);
     Restored restored =
         new Restored(
-            config.getClusterId(),
-            config.getFile().toString(),
-            directory.resolve(ClusterRestore.VOLUMES_DIRECTORY).toString());
+            result.config().getClusterId(),
+            result.config().getFile().toString(),
+            directory.resolve(ClusterRestore.VOLUMES_DIRECTORY).toString(),
+            result.hasOriginalSettings());
     report.printReport(
         restored,
-        "Restored as cluster %s.%nConfiguration: %s%nVolumes: %s%nStart every member on its volume. Do not run init."
-            .formatted(restored.clusterId(), restored.configFile(), restored.volumesDirectory()));
+        "Restored as cluster %s.%nConfiguration: %s%nVolumes: %s%n%s%nStart every member on its volume. Do not run init."
+            .formatted(
+                restored.clusterId(),
+                restored.configFile(),
+                restored.volumesDirectory(),
+                describeSettings(result)));
     return 0;
+  }
+
+  private static String describeSettings(ClusterRestore.Result result) {
+    if (!result.hasOriginalSettings()) {
+      return "The backup has no settings, so the cluster is on loopback, requires authentication and"
+          + " has no TLS. To keep the original's settings, restore with --settings-from.";
+    }
+    return "The settings are the original's."
+        + result
+            .config()
+            .findTlsFiles()
+            .map(files ->
+                " TLS is on, so each process needs %s, %s and %s."
+                    .formatted(files.certificateFile(), files.privateKeyFile(), files.caFile()))
+            .orElse("");
   }
 }

@@ -57,6 +57,11 @@ public final class ClusterConfig {
     }
   }
 
+  /** Returns the TOML value that the file gives {@code setting}, or null if it gives none. */
+  @Nullable Object findExplicitValue(Setting<?> setting) {
+    return table.get(setting.key());
+  }
+
   public Path getFile() {
     return file;
   }

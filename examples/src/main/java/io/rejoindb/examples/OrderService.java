@@ -7,6 +7,7 @@ import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.StoredRecord;
 import io.rejoindb.client.Transaction;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -34,7 +35,9 @@ final class OrderService {
             .add(Commands.setTextFields(header, Map.of("customer", customer, "state", "created")))
             .add(Commands.set(getOutboxKey(id, 0), "created"));
     for (int index = 0; index < lines.size(); index++) {
-      transaction.add(Commands.set("%s:line:%04d".formatted(header, index), lines.get(index)));
+      transaction.add(
+          Commands.set(
+              String.format(Locale.ROOT, "%s:line:%04d", header, index), lines.get(index)));
     }
     return client.execute(transaction.build()).isApplied();
   }
@@ -79,6 +82,6 @@ final class OrderService {
 
   /** Keys sort bytewise, so numbers in them are padded to a fixed width. */
   private static String getOutboxKey(String id, long previousVersion) {
-    return "%s:outbox:%019d".formatted(getHeaderKey(id), previousVersion);
+    return String.format(Locale.ROOT, "%s:outbox:%019d", getHeaderKey(id), previousVersion);
   }
 }

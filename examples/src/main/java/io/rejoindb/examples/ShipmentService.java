@@ -10,6 +10,7 @@ import io.rejoindb.client.Transaction;
 import io.rejoindb.client.TransactionResult;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -47,7 +48,8 @@ final class ShipmentService {
 
   /** Records an event. A shipment has at most one per millisecond. */
   void addEvent(String shipmentId, Instant time, String description) {
-    String key = "%s%015d".formatted(getEventPrefix(shipmentId), time.toEpochMilli());
+    String key =
+        String.format(Locale.ROOT, "%s%015d", getEventPrefix(shipmentId), time.toEpochMilli());
     client.execute(Commands.set(key, description));
   }
 

@@ -94,8 +94,10 @@ class ImageTest {
     target.reopen();
     assertThat(target.stores.current.entries).isEqualTo(applied);
     assertThat(target.readFrom(41)).isEqualTo(includeLog ? unapplied : List.of());
-    assertThat(target.disk.list(Disk.ROOT)).containsExactly("data-2", "identity-a", "identity-b");
-    assertThat(source.disk.list(Disk.ROOT)).containsExactly("data-1", "identity-a", "identity-b");
+    assertThat(target.disk.list(Disk.ROOT))
+        .containsExactly(Disk.LOCK_FILE, "data-2", "identity-a", "identity-b");
+    assertThat(source.disk.list(Disk.ROOT))
+        .containsExactly(Disk.LOCK_FILE, "data-1", "identity-a", "identity-b");
   }
 
   @Test

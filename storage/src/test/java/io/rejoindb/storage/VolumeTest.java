@@ -19,13 +19,16 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.Checksums;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRefusedException;
+import io.rejoindb.storage.identity.VolumeRoot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +92,22 @@ class VolumeTest {
     for (VolumeOwner expectedOwner : List.of(createOwner(0, 2), createOwner(1, 1), otherCluster)) {
       assertRefusedAndUnchanged(expectedOwner, "belongs to member orders-0-1 of group 0");
     }
+  }
+
+  @Test
+  void aRefusedVolumeGetsNoLockFileAndKeepsItsMode(@TempDir Path other) throws IOException {
+    new TestVolume(other, OWNER).close();
+    Files.delete(other.resolve(Disk.LOCK_FILE));
+    var permissions = PosixFilePermissions.fromString("rwxr-xr-x");
+    Files.setPosixFilePermissions(other, permissions);
+
+    try (LocalDisk disk = LocalDisk.lock(other)) {
+      assertThatThrownBy(() -> VolumeRoot.open(disk, createOwner(0, 2), LocalDisk.BLOCK_SIZE))
+          .isInstanceOf(VolumeRefusedException.class);
+    }
+
+    assertThat(other.resolve(Disk.LOCK_FILE)).doesNotExist();
+    assertThat(Files.getPosixFilePermissions(other)).isEqualTo(permissions);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Volumes on a file system that runs out of space, under checked load. */
+/** Volumes on a file system that runs out of space, under checked load and a German locale. */
 @Execution(ExecutionMode.CONCURRENT)
 class FullDiskTest {
 
@@ -46,7 +47,12 @@ class FullDiskTest {
   @BeforeEach
   void createCluster() throws Exception {
     fileSystem = clusters.closeLater(new SmallFileSystem(clusters.createDirectory(), 384));
-    cluster = clusters.create(Clusters.createLayout(1, 1), 0, Clusters.STABLE_LEADER);
+    cluster =
+        clusters.create(
+            Clusters.createLayout(1, 1),
+            0,
+            Clusters.STABLE_LEADER,
+            Launchers.createGerman(clusters.createDirectory()));
     members = cluster.getLayout().getMembers(GROUP);
   }
 

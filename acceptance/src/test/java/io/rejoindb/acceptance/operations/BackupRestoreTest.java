@@ -154,7 +154,9 @@ class BackupRestoreTest {
     assertThat(createBackup(original, backups).groups()).hasSize(2);
 
     original.killAll();
-    RejoinClient restoredClient = clusters.connect(restoreAndStart(backups));
+    LocalCluster restored = restoreAndStart(backups);
+    RejoinClient restoredClient = clusters.connect(restored);
+    assertThat(restored.getConfig().findTlsFiles()).isPresent();
     assertThat(keys).allSatisfy(key -> assertThat(readText(restoredClient, key)).contains(key));
   }
 
@@ -223,6 +225,9 @@ class BackupRestoreTest {
             "--base-port",
             ports.getBasePort()));
     ClusterConfig config = ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME));
+    if (config.findTlsFiles().isPresent()) {
+      TestCertificates.writeFiles(directory.resolve("tls"));
+    }
     LocalCluster restored =
         clusters.closeLater(
             LocalCluster.open(config, LocalOptions.create(Cli.getLauncher(), directory)));

@@ -3,6 +3,7 @@ package io.rejoindb.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.PortableSettings;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -11,17 +12,21 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.image.ImageFile;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a complete backup. It is written last, so a directory without one is not a backup.
  *
+ * @param settings those of {@link PortableSettings}, or null in a backup of release 0.1.0
  * @param groups one for each group of {@code layout}, in order
  */
 public record BackupManifest(
     int format,
     ClusterId clusterId,
     ClusterLayout layout,
+    @Nullable Map<String, String> settings,
     Instant startedAt,
     List<GroupBackup> groups) {
   static final int FORMAT = 1;

@@ -49,6 +49,16 @@ final class BackupRepository implements AutoCloseable {
     return disk;
   }
 
+  /** Excludes other hosts, and makes earlier backups private. Other files keep their modes. */
+  void prepareForWriting() throws IOException {
+    disk.lockForWriting();
+    for (String name : disk.list(Disk.ROOT)) {
+      if (name.equals(PARTIAL_NAME) || BACKUP_NAME.matcher(name).matches()) {
+        disk.restrictAccess(name);
+      }
+    }
+  }
+
   Optional<String> findLatestName() throws IOException {
     return disk.list(Disk.ROOT).reversed().stream()
         .filter(BACKUP_NAME.asMatchPredicate())

@@ -11,9 +11,11 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.PortableSettings;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.PrivateFiles;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
@@ -67,8 +69,10 @@ public final class ClusterBackup {
   /** Adds a backup to {@code directory}, resuming one that was interrupted. */
   public static Result createBackup(AdminClient admin, Path directory, Options options)
       throws IOException {
+    PrivateFiles.restrictUmask();
     try (BackupRepository repository = new BackupRepository(Files.createDirectories(directory));
         ImageClient images = new ImageClient(admin.getConfig())) {
+      repository.prepareForWriting();
       return new ClusterBackup(admin, repository, images, options).copyAllGroups();
     }
   }
@@ -100,7 +104,12 @@ public final class ClusterBackup {
         Parallel.map(config.getLayout().getGroups(), options.parallelism(), this::backUpGroup);
     BackupManifest manifest =
         new BackupManifest(
-            BackupManifest.FORMAT, config.getClusterId(), config.getLayout(), startedAt, groups);
+            BackupManifest.FORMAT,
+            config.getClusterId(),
+            config.getLayout(),
+            PortableSettings.copyFrom(config).literals(),
+            startedAt,
+            groups);
     return new Result(repository.commitPartial(manifest), manifest);
   }
 

@@ -1,12 +1,14 @@
 package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.Generation;
@@ -49,6 +51,9 @@ public final class ClusterRestore {
   /** The directory, within the new cluster's, that holds a volume for each member name. */
   public static final String VOLUMES_DIRECTORY = "volumes";
 
+  /** The new cluster, and whether the original's settings were known. */
+  public record Result(ClusterConfig config, boolean hasOriginalSettings) {}
+
   private final RandomGenerator random = new SecureRandom();
   private final BackupRepository repository;
   private final String backupName;
@@ -65,11 +70,13 @@ public final class ClusterRestore {
    *
    * @param backup one backup's directory, or the directory of all to restore the latest
    * @param clusterName null to keep the original's
+   * @param settings null to take those of the backup
    */
-  public static ClusterConfig restoreCluster(
+  public static Result restoreCluster(
       Path backup,
       Path target,
       @Nullable String clusterName,
+      @Nullable PortableSettings settings,
       int basePort,
       Consumer<String> progress)
       throws IOException {
@@ -95,9 +102,16 @@ public final class ClusterRestore {
         repository.verifyGroup(name, group);
         progress.accept("Verified group " + group.group() + " of " + name);
       }
+      if (settings == null && manifest.settings() != null) {
+        settings = new PortableSettings(manifest.settings());
+      }
+      ClusterLayout layout = renameLayout(manifest.layout(), clusterName);
       ClusterConfig config =
           ConfigCreator.createCluster(
-              partial, renameLayout(manifest.layout(), clusterName), basePort);
+              partial,
+              layout,
+              ConfigCreator.assignLoopbackAddresses(layout, basePort),
+              requireNonNullElse(settings, PortableSettings.RESTRICTIVE).parseValues());
       // The groups exist already, so nothing may ever bootstrap them.
       Files.delete(config.getBootstrapFile());
       ClusterRestore restore = new ClusterRestore(repository, name, config);
@@ -110,7 +124,8 @@ public final class ClusterRestore {
     TextFiles.syncDirectory(partial);
     Files.move(partial, target);
     TextFiles.syncDirectory(requireNonNull(partial.getParent()));
-    return ClusterConfig.load(target.resolve(ClusterConfig.FILE_NAME));
+    return new Result(
+        ClusterConfig.load(target.resolve(ClusterConfig.FILE_NAME)), settings != null);
   }
 
   private static ClusterLayout renameLayout(ClusterLayout layout, @Nullable String name) {

@@ -1,11 +1,16 @@
 package io.rejoindb.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.cli.backup.BackupManifest.BackupFile;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;
@@ -31,8 +36,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,11 +56,11 @@ class ClusterRestoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void theNewHistoryTakesTheEpochAfterThatOfTheRecordVersions(int epoch) throws IOException {
-    createBackup(epoch);
+    createBackup(epoch, null);
 
     // The second restore verifies that the first has not modified the backup.
     for (Path target : List.of(targets.resolve("first"), targets.resolve("second"))) {
-      ClusterRestore.restoreCluster(backups, target, null, Ports.DEFAULT_BASE_PORT, _ -> {});
+      restoreBackup(target, null);
 
       try (LocalDisk disk = LocalDisk.lock(target.resolve("volumes/orders-0-0"))) {
         VolumeReport report =
@@ -63,7 +71,63 @@ class ClusterRestoreTest {
     }
   }
 
-  private void createBackup(int epoch) throws IOException {
+  @Test
+  void theSettingsAreKeptExceptForTheIdentityAddressesAndSecrets() throws IOException {
+    Map<String, Object> overrides =
+        Map.of(
+            "tls.enabled", true,
+            "tls.ca_file", "/etc/\"quoted\"/ca.crt",
+            "security.require_authentication", true,
+            "records.token_window", "2h",
+            "security.secrets_directory", "/original/secrets",
+            "addresses.file", "/original/addresses");
+    ClusterConfig original =
+        ConfigCreator.createCluster(targets.resolve("original"), LAYOUT, Map.of(), overrides);
+    createBackup(0, PortableSettings.copyFrom(original).literals());
+    Path target = targets.resolve("restored");
+
+    ClusterConfig restored = restoreBackup(target, null).config();
+
+    assertThat(restored.findTlsFiles().orElseThrow().caFile())
+        .hasToString("/etc/\"quoted\"/ca.crt");
+    assertThat(restored.isAuthenticationRequired(true)).isTrue();
+    assertThat(restored.get(Settings.TOKEN_WINDOW)).hasHours(2);
+    assertThat(restored.getClusterId()).isNotEqualTo(original.getClusterId());
+    assertThat(restored.getSecrets().directory()).hasParent(target);
+    assertThat(restored.findAddressFile().orElseThrow()).hasParent(target);
+  }
+
+  @Test
+  void aBackupWithoutSettingsRequiresAuthenticationUnlessTheyAreSupplied() throws IOException {
+    createBackup(0, null);
+
+    ClusterRestore.Result unknown = restoreBackup(targets.resolve("unknown"), null);
+    ClusterRestore.Result supplied =
+        restoreBackup(
+            targets.resolve("supplied"), new PortableSettings(Map.of("tls.enabled", "true")));
+
+    assertThat(unknown.hasOriginalSettings()).isFalse();
+    assertThat(unknown.config().isAuthenticationRequired(true)).isTrue();
+    assertThat(supplied.hasOriginalSettings()).isTrue();
+    assertThat(supplied.config().findTlsFiles()).isPresent();
+  }
+
+  @Test
+  void anUnknownSettingIsRefusedBeforeAnythingIsWritten() throws IOException {
+    createBackup(0, Map.of("security.future_option", "true"));
+
+    assertThatThrownBy(() -> restoreBackup(targets.resolve("restored"), null))
+        .hasMessageContaining("security.future_option");
+    assertThat(targets).isEmptyDirectory();
+  }
+
+  private ClusterRestore.Result restoreBackup(Path target, @Nullable PortableSettings settings)
+      throws IOException {
+    return ClusterRestore.restoreCluster(
+        backups, target, null, settings, Ports.DEFAULT_BASE_PORT, _ -> {});
+  }
+
+  private void createBackup(int epoch, @Nullable Map<String, String> settings) throws IOException {
     try (BackupRepository repository = new BackupRepository(backups)) {
       String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, GROUP);
       repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
@@ -79,7 +143,7 @@ class ClusterRestoreTest {
       ClusterId clusterId = new ClusterId(UUID.randomUUID());
       repository.commitPartial(
           new BackupManifest(
-              BackupManifest.FORMAT, clusterId, LAYOUT, Instant.EPOCH, List.of(group)));
+              BackupManifest.FORMAT, clusterId, LAYOUT, settings, Instant.EPOCH, List.of(group)));
     }
   }
 

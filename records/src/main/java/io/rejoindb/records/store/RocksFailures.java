@@ -8,21 +8,20 @@ import org.rocksdb.Status;
 
 /** Translates RocksDB's failures into those that a state store may throw. */
 final class RocksFailures {
+  /** The Java binding has no constant for this subcode, which RocksDB gives to ENOENT. */
+  private static final Status.SubCode PATH_NOT_FOUND = Status.SubCode.Undefined;
+
   private RocksFailures() {}
 
   static IOException translate(RocksDBException failure) {
-    Status status = failure.getStatus();
     String message = "record store: " + failure.getMessage();
     IOException result;
-    // A failure to write the OPTIONS file at open keeps only the text of its cause.
-    if ((status != null && status.getSubCode() == Status.SubCode.NoSpace)
-        || message.contains("No space left on device")) {
+    if (isIoError(failure, Status.SubCode.NoSpace)) {
       result = new DiskFullException("the record store");
-    } else if ((status != null && status.getCode() == Status.Code.Corruption)
-        || message.contains("No such file or directory")) {
+    } else if (hasCode(failure, Status.Code.Corruption) || isIoError(failure, PATH_NOT_FOUND)) {
       result = new CorruptDataException(message);
     } else {
-      result = new IOException(message);
+      return new IOException(message, failure);
     }
     result.addSuppressed(failure);
     return result;
@@ -30,5 +29,18 @@ final class RocksFailures {
 
   static StoreException translateUnchecked(RocksDBException failure) {
     return new StoreException(translate(failure));
+  }
+
+  /** Returns whether {@link #translate} found neither a full disk nor corruption. */
+  static boolean isUnclassified(IOException translated) {
+    return translated.getCause() instanceof RocksDBException;
+  }
+
+  static boolean hasCode(RocksDBException failure, Status.Code code) {
+    return failure.getStatus() != null && failure.getStatus().getCode() == code;
+  }
+
+  private static boolean isIoError(RocksDBException failure, Status.SubCode subCode) {
+    return hasCode(failure, Status.Code.IOError) && failure.getStatus().getSubCode() == subCode;
   }
 }

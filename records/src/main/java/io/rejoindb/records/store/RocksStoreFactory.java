@@ -4,8 +4,11 @@ import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -35,6 +38,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
         }
       };
 
+  private static final int SPACE_PROBE_BYTES = 1 << 20;
   private static final long VERIFY_CACHE_BYTES = 4 << 20;
 
   private final long blockCacheBytes;
@@ -61,7 +65,27 @@ public final class RocksStoreFactory implements StateStore.Factory {
   public StateStore open(Disk disk, String directory) throws IOException {
     RocksDB.loadLibrary();
     hasDatabase(disk, directory);
-    return open(new RocksOptions(blockCacheBytes), ((LocalDisk) disk)::resolve, directory);
+    LocalDisk localDisk = (LocalDisk) disk;
+    try {
+      return open(new RocksOptions(blockCacheBytes), localDisk::resolve, directory);
+    } catch (IOException failure) {
+      if (!RocksFailures.isUnclassified(failure)) {
+        throw failure;
+      }
+      // RocksDB has no code for EDQUOT, nor for ENOSPC in its OPTIONS file. If there is space now,
+      // it may have been freed since the failure.
+      probeFreeSpace(disk, Disk.join(directory, "space-probe"));
+      return open(new RocksOptions(blockCacheBytes), localDisk::resolve, directory);
+    }
+  }
+
+  /** Throws {@link DiskFullException} unless a temporary file fits at {@code path}. */
+  private static void probeFreeSpace(Disk disk, String path) throws IOException {
+    try (DiskFile file = disk.open(path, Disk.OpenMode.DIRECT_WRITE)) {
+      file.write(ByteBuffer.allocate(SPACE_PROBE_BYTES), 0);
+    } finally {
+      disk.delete(path);
+    }
   }
 
   /** Opens an empty store in RocksDB's in-memory file system. */

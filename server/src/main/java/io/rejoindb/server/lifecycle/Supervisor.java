@@ -9,6 +9,7 @@ import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.NodeState.Phase;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.disk.PrivateFiles;
 import io.rejoindb.storage.disk.VolumeLockedException;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRefusedException;
@@ -106,6 +107,7 @@ final class Supervisor {
   private void createMissingDirectory() throws IOException {
     Path parent = directory.getParent();
     if (parent != null && Files.notExists(directory)) {
+      PrivateFiles.restrictUmask();
       Files.createDirectories(directory);
       TextFiles.syncDirectory(parent);
     }

@@ -11,12 +11,15 @@ import java.util.List;
  * <p>Paths are relative to the volume's root ({@link #ROOT}) and use {@code /} as the separator.
  * File contents are durable only after {@link DiskFile#sync}; a created, renamed or deleted name is
  * durable only after {@link #syncDirectory} of its parent. An operation that needs space throws
- * {@link DiskFullException} when there is none. Locking is not part of this interface: whoever
- * creates a {@code Disk} holds the volume's lock.
+ * {@link DiskFullException} when there is none. Whoever creates a {@code Disk} holds a lock that is
+ * sufficient to read it.
  */
 public interface Disk {
   /** The path of the volume's root directory. */
   String ROOT = "";
+
+  /** An empty file in the root. Unlike a directory's lock, its lock reaches other hosts. */
+  String LOCK_FILE = ".lock";
 
   /** How a file is opened. */
   enum OpenMode {
@@ -59,6 +62,17 @@ public interface Disk {
   default long getAvailableBytes() {
     return Long.MAX_VALUE;
   }
+
+  /**
+   * Excludes all processes on other hosts, and creates {@link #LOCK_FILE} if it is missing. It
+   * precedes the first write, and what was read before it may be outdated.
+   *
+   * @throws VolumeLockedException if a process on another host uses the volume
+   */
+  default void lockForWriting() throws IOException {}
+
+  /** Makes {@code directory} and everything under it inaccessible to other users. */
+  default void restrictAccess(String directory) throws IOException {}
 
   /** Deletes {@code path} and everything under it. Does nothing if {@code path} is missing. */
   default void deleteRecursively(String path) throws IOException {

@@ -1,19 +1,24 @@
 package io.rejoindb.storage.disk;
 
+import static io.rejoindb.storage.disk.SystemCall.allocatePath;
+import static io.rejoindb.storage.disk.SystemCall.checkResult;
+
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A locked volume directory on a local file system. Thread-safe.
+ * A locked volume directory. Thread-safe.
  *
  * <p>The directory is opened once, and every file is reached through that descriptor ({@code
  * /proc/self/fd/N}). A directory that is later put at the same path is therefore never written to.
@@ -22,29 +27,36 @@ public final class LocalDisk implements Disk, AutoCloseable {
   /** The alignment of direct I/O, and the largest sector that a torn write is assumed to damage. */
   public static final int BLOCK_SIZE = 4096;
 
+  private static final int DIRECTORY_MODE = 0700;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalDisk.class);
+
   private final Path directory;
-  private final int descriptor;
+  private final PathHandle directoryHandle;
   private final Path handlePath;
+  private @Nullable PathHandle fileLock;
+  private boolean isLockedForWriting;
   private volatile boolean closed;
 
-  private LocalDisk(Path directory, int descriptor) {
+  private LocalDisk(Path directory, PathHandle directoryHandle) {
     this.directory = directory;
-    this.descriptor = descriptor;
-    this.handlePath = Path.of("/proc/self/fd/" + descriptor);
+    this.directoryHandle = directoryHandle;
+    this.handlePath = directoryHandle.getPath();
   }
 
   /**
-   * Opens an existing directory and takes its exclusive lock, without waiting or writing anything.
+   * Opens an existing directory and locks it, without waiting or writing anything. That excludes
+   * every process on this host, and writers on other hosts. It also restricts the umask.
    *
    * @throws NoSuchFileException if {@code directory} is not a directory
    * @throws VolumeLockedException if another process, or another {@code LocalDisk}, holds the lock
    */
   public static LocalDisk lock(Path directory) throws IOException {
+    PrivateFiles.restrictUmask();
     LocalDisk disk = openWithoutLock(directory);
     try {
-      if (!Libc.tryLock(disk.descriptor)) {
-        throw new VolumeLockedException(
-            "volume " + directory + " is locked by " + LockHolders.describeHolder(disk.handlePath));
+      disk.directoryHandle.lockDirectory(directory);
+      if (Files.isRegularFile(disk.resolve(LOCK_FILE))) {
+        disk.fileLock = PathHandle.lockFileForReading(disk.resolve(LOCK_FILE), directory);
       }
       return disk;
     } catch (IOException failure) {
@@ -58,12 +70,12 @@ public final class LocalDisk implements Disk, AutoCloseable {
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString(), null, "volume is not a directory");
     }
-    return new LocalDisk(directory.toAbsolutePath(), Libc.openDirectory(directory));
+    return new LocalDisk(directory.toAbsolutePath(), PathHandle.openDirectory(directory));
   }
 
   /** Does the one-time work of the first {@link #lock} ahead of it. */
   public static void linkSystemCalls() {
-    Libc.close(-1);
+    SystemCall.CLOSE.call(-1, 0);
   }
 
   /** Returns an absolute path that reaches {@code path} through the directory's descriptor. */
@@ -78,16 +90,32 @@ public final class LocalDisk implements Disk, AutoCloseable {
   /**
    * Checks that the volume's path still leads to the directory that was opened.
    *
-   * @throws IOException if the directory was renamed, replaced or removed
+   * @throws IOException if the directory or its lock file was renamed, replaced or removed
    */
-  public void checkAttached() throws IOException {
-    Object openedKey = readFileKey(resolve(ROOT));
-    try {
-      if (!openedKey.equals(readFileKey(directory))) {
-        throw new IOException("volume " + directory + " was replaced by another directory");
-      }
-    } catch (NoSuchFileException missing) {
-      throw new IOException("volume " + directory + " was renamed or removed", missing);
+  public synchronized void checkAttached() throws IOException {
+    Path lockFile = resolve(LOCK_FILE);
+    directoryHandle.checkAttached(directory, "volume " + directory);
+    if (fileLock != null) {
+      fileLock.checkAttached(lockFile, directory.resolve(LOCK_FILE).toString());
+    }
+  }
+
+  @Override
+  public synchronized void lockForWriting() throws IOException {
+    if (!isLockedForWriting) {
+      releaseFileLock();
+      fileLock = PathHandle.lockFile(resolve(LOCK_FILE), directory);
+      isLockedForWriting = true;
+    }
+  }
+
+  @Override
+  public void restrictAccess(String path) throws IOException {
+    // The dot makes the root a directory instead of the descriptor's symbolic link.
+    if (!PrivateFiles.restrictTree(resolve(path).resolve("."))) {
+      LOGGER.warn(
+          "Other users can read files in {}, whose modes this user may not change",
+          directory.resolve(path));
     }
   }
 
@@ -115,23 +143,20 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   @Override
   public void createDirectory(String path) throws IOException {
-    try {
-      Files.createDirectory(resolve(path));
+    try (Arena arena = Arena.ofConfined()) {
+      checkResult(SystemCall.MKDIR.call(allocatePath(arena, resolve(path)), DIRECTORY_MODE), path);
     } catch (FileAlreadyExistsException exists) {
       if (!isDirectory(path)) {
         throw exists;
       }
-    } catch (IOException failure) {
-      throw LocalFile.translateFailure(failure, path);
     }
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    try {
-      Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException failure) {
-      throw LocalFile.translateFailure(failure, to);
+    try (Arena arena = Arena.ofConfined()) {
+      long source = allocatePath(arena, resolve(from));
+      checkResult(SystemCall.RENAME.call(source, allocatePath(arena, resolve(to))), to);
     }
   }
 
@@ -157,11 +182,15 @@ public final class LocalDisk implements Disk, AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      Libc.close(descriptor);
+      releaseFileLock();
+      directoryHandle.close();
     }
   }
 
-  private static Object readFileKey(Path path) throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  private void releaseFileLock() {
+    if (fileLock != null) {
+      fileLock.close();
+      fileLock = null;
+    }
   }
 }

@@ -1,19 +1,20 @@
 package io.rejoindb.storage.disk;
 
 import static io.rejoindb.storage.disk.LocalDisk.BLOCK_SIZE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static io.rejoindb.storage.disk.SystemCall.O_CREAT;
+import static io.rejoindb.storage.disk.SystemCall.O_DIRECT;
+import static io.rejoindb.storage.disk.SystemCall.O_RDONLY;
+import static io.rejoindb.storage.disk.SystemCall.O_RDWR;
 
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.OpenOption;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * A file of a {@link LocalDisk}. Data passes through an aligned buffer of the calling thread,
@@ -21,73 +22,46 @@ import java.util.Set;
  */
 final class LocalFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
-  private static final OpenOption DIRECT = findDirectOption();
+  private static final int SEEK_END = 2;
+  private static final int CLOSED = -1;
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
-  private final FileChannel channel;
   private final String name;
 
-  private LocalFile(FileChannel channel, String name) {
-    this.channel = channel;
+  /** A call holds the read lock, so that its descriptor is not closed and reused meanwhile. */
+  private final StampedLock descriptorLock = new StampedLock();
+
+  private int descriptor;
+
+  private LocalFile(int descriptor, String name) {
+    this.descriptor = descriptor;
     this.name = name;
   }
 
   static LocalFile open(Path path, String name, OpenMode mode) throws IOException {
-    Set<OpenOption> options =
+    int flags =
         switch (mode) {
-          case READ, DIRECT_READ -> Set.of(READ);
-          case WRITE, DIRECT_WRITE -> Set.of(READ, WRITE, CREATE);
+          case READ, DIRECT_READ -> O_RDONLY;
+          case WRITE, DIRECT_WRITE -> O_RDWR | O_CREAT;
         };
     boolean direct = mode == OpenMode.DIRECT_READ || mode == OpenMode.DIRECT_WRITE;
-    try {
-      return new LocalFile(
-          direct ? openDirect(path, options) : FileChannel.open(path, options), name);
-    } catch (IOException failure) {
-      throw translateFailure(failure, name);
+    int result = SystemCall.openPath(path, direct ? flags | O_DIRECT : flags);
+    // Some file systems (tmpfs before Linux 6.6) reject O_DIRECT.
+    if (direct && result == -SystemCall.EINVAL) {
+      result = SystemCall.openPath(path, flags);
     }
-  }
-
-  private static FileChannel openDirect(Path path, Set<OpenOption> options) throws IOException {
-    Set<OpenOption> directOptions = new HashSet<>(options);
-    directOptions.add(DIRECT);
-    try {
-      return FileChannel.open(path, directOptions);
-    } catch (IOException | UnsupportedOperationException unsupported) {
-      // Some file systems (tmpfs before Linux 6.6) reject O_DIRECT. Any other failure recurs here.
-      return FileChannel.open(path, options);
-    }
+    return new LocalFile((int) SystemCall.checkResult(result, name), name);
   }
 
   static boolean allowsDirectReads(Path path) {
-    try (FileChannel _ = FileChannel.open(path, READ, DIRECT)) {
-      return true;
-    } catch (IOException | UnsupportedOperationException unsupported) {
-      return false;
-    }
-  }
-
-  /** O_DIRECT is exported by jdk.unsupported; a direct reference is an unsuppressible warning. */
-  private static OpenOption findDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException missing) {
-      throw new LinkageError("the JDK has no ExtendedOpenOption.DIRECT", missing);
-    }
-  }
-
-  /** The JDK reports errno only as text, so a full disk is recognized by its strerror message. */
-  static IOException translateFailure(IOException failure, String name) {
-    String message = String.valueOf(failure.getMessage());
-    return message.contains("No space left on device") || message.contains("quota exceeded")
-        ? new DiskFullException(name)
-        : failure;
+    int result = SystemCall.openPath(path, O_RDONLY | O_DIRECT);
+    return result >= 0 && SystemCall.CLOSE.call(result, 0) == 0;
   }
 
   @Override
   public long size() throws IOException {
-    return channel.size();
+    return callOnDescriptor(SystemCall.LSEEK, 0, SEEK_END, 0);
   }
 
   @Override
@@ -106,7 +80,7 @@ final class LocalFile implements DiskFile {
 
   private void readAligned(ByteBuffer destination, long offset) throws IOException {
     long endOffset = offset + destination.remaining();
-    channel.read(destination, offset);
+    transferBytes(SystemCall.PREAD64, destination, offset);
     // A regular file returns fewer bytes than requested only at its end.
     if (destination.hasRemaining()) {
       throw new EOFException(name + " ends before offset " + endOffset);
@@ -115,27 +89,58 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
-    try {
-      while (source.hasRemaining()) {
-        ByteBuffer transfer = getTransferBuffer(source.remaining());
-        transfer.put(0, source, source.position(), transfer.limit());
-        int writtenBytes = channel.write(transfer, offset);
-        source.position(source.position() + writtenBytes);
-        offset += writtenBytes;
-      }
-    } catch (IOException failure) {
-      throw translateFailure(failure, name);
+    while (source.hasRemaining()) {
+      ByteBuffer transfer = getTransferBuffer(source.remaining());
+      transfer.put(0, source, source.position(), transfer.limit());
+      transferBytes(SystemCall.PWRITE64, transfer, offset);
+      source.position(source.position() + transfer.position());
+      offset += transfer.position();
     }
   }
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    try {
+      callOnDescriptor(SystemCall.FDATASYNC, 0, 0, 0);
+    } catch (DiskFullException full) {
+      throw new IOException("fdatasync of " + name + " failed for lack of space", full);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    long stamp = descriptorLock.writeLock();
+    int closingDescriptor = descriptor;
+    descriptor = CLOSED;
+    descriptorLock.unlockWrite(stamp);
+    if (closingDescriptor != CLOSED) {
+      SystemCall.checkResult(SystemCall.CLOSE.call(closingDescriptor, 0), name);
+    }
+  }
+
+  /** Reads or writes the direct {@code buffer} once, and advances its position. */
+  private void transferBytes(SystemCall function, ByteBuffer buffer, long offset)
+      throws IOException {
+    try {
+      long address = MemorySegment.ofBuffer(buffer).address();
+      long byteCount = callOnDescriptor(function, address, buffer.remaining(), offset);
+      buffer.position(buffer.position() + (int) byteCount);
+    } finally {
+      Reference.reachabilityFence(buffer);
+    }
+  }
+
+  private long callOnDescriptor(SystemCall function, long second, long third, long fourth)
+      throws IOException {
+    long stamp = descriptorLock.readLock();
+    try {
+      if (descriptor == CLOSED) {
+        throw new ClosedChannelException();
+      }
+      return SystemCall.checkResult(function.call(descriptor, second, third, fourth), name);
+    } finally {
+      descriptorLock.unlockRead(stamp);
+    }
   }
 
   private static ByteBuffer getTransferBuffer(int requestedBytes) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class IdentityFiles {
   private static final List<String> COPY_NAMES = List.of("identity-a", "identity-b");
   private static final String TEMPORARY_NAME = "identity.tmp";
-  private static final Set<String> NAMES_ON_EMPTY_VOLUME = Set.of("lost+found", TEMPORARY_NAME);
+  private static final Set<String> NAMES_ON_EMPTY_VOLUME =
+      Set.of("lost+found", Disk.LOCK_FILE, TEMPORARY_NAME);
   private static final int MAX_REPORTED_NAME_COUNT = 5;
 
   private final Disk disk;

@@ -51,15 +51,14 @@ public final class VolumeRoot {
    * @throws VolumeRefusedException for any other volume, which is not modified
    */
   public static VolumeRoot open(Disk disk, VolumeOwner owner, int blockSize) throws IOException {
-    IdentityFiles files = IdentityFiles.read(disk);
+    // The first read refuses a volume before the lock file is created on it.
+    readOwnIdentity(disk, owner);
+    disk.lockForWriting();
+    IdentityFiles files = readOwnIdentity(disk, owner);
+    disk.restrictAccess(Disk.ROOT);
     if (files == null) {
       files =
           IdentityFiles.create(disk, new Identity(owner, 1, false, DurableState.EMPTY), blockSize);
-    }
-    VolumeOwner found = files.getIdentity().owner();
-    if (!found.equals(owner)) {
-      throw new VolumeRefusedException(
-          "the volume belongs to " + found + ", not to " + owner, found);
     }
     files.prepareForWriting();
     VolumeRoot root = new VolumeRoot(disk, files, blockSize);
@@ -68,6 +67,17 @@ public final class VolumeRoot {
       root.save(root.identity);
     }
     return root;
+  }
+
+  private static @Nullable IdentityFiles readOwnIdentity(Disk disk, VolumeOwner owner)
+      throws IOException {
+    IdentityFiles files = IdentityFiles.read(disk);
+    if (files != null && !files.getIdentity().owner().equals(owner)) {
+      VolumeOwner found = files.getIdentity().owner();
+      throw new VolumeRefusedException(
+          "the volume belongs to " + found + ", not to " + owner, found);
+    }
+    return files;
   }
 
   /**

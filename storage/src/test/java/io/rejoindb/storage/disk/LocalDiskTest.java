@@ -49,6 +49,50 @@ class LocalDiskTest {
   }
 
   @Test
+  void aWriterExcludesAnotherHostAndAReaderExcludesItsWriter() throws IOException {
+    // Like a mount on another host, it has its own directory lock and shares the file's.
+    Path otherMount = Files.createDirectory(parent.resolve("other-mount"));
+    try (LocalDisk writer = LocalDisk.lock(directory)) {
+      writer.lockForWriting();
+      Files.createLink(otherMount.resolve(Disk.LOCK_FILE), directory.resolve(Disk.LOCK_FILE));
+
+      assertThatThrownBy(() -> LocalDisk.lock(otherMount))
+          .isInstanceOf(VolumeLockedException.class);
+    }
+    try (LocalDisk other = LocalDisk.lock(otherMount)) {
+      try (LocalDisk _ = LocalDisk.lock(directory)) {
+        assertThatThrownBy(other::lockForWriting).isInstanceOf(VolumeLockedException.class);
+      }
+      other.lockForWriting();
+    }
+  }
+
+  @Test
+  void aDeletedLockFileIsDetected() throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      disk.lockForWriting();
+      Files.delete(directory.resolve(Disk.LOCK_FILE));
+
+      assertThatThrownBy(disk::checkAttached).hasMessageContaining(".lock was renamed or removed");
+    }
+  }
+
+  @Test
+  void aClosedFileCannotReachAReusedDescriptor() throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      DiskFile closed = disk.open("closed", OpenMode.WRITE);
+      closed.close();
+      try (DiskFile open = disk.open("open", OpenMode.WRITE)) {
+        closed.close();
+
+        assertThatThrownBy(() -> closed.write(ByteBuffer.allocate(1), 0))
+            .isInstanceOf(IOException.class);
+        assertThat(open.size()).isZero();
+      }
+    }
+  }
+
+  @Test
   void aClosedDiskCannotReachAReusedDescriptor() throws IOException {
     LocalDisk disk = LocalDisk.lock(directory);
     disk.close();
