@@ -33,7 +33,7 @@ final class ConnectionReads {
 
   void addRequest(Request request) {
     if (openBatch == null) {
-      openBatch = new ReadBatch(service.getTimeMillis());
+      openBatch = new ReadBatch(service.createReadTime());
       batches.add(openBatch);
     }
     openBatch.requests.add(request);
@@ -124,7 +124,7 @@ final class ConnectionReads {
     while (isReady()) {
       ReadBatch next = batches.removeFirst();
       head.requests.addAll(next.requests);
-      head.timeMillis = Math.max(head.timeMillis, next.timeMillis);
+      head.time = next.time;
     }
     batches.addFirst(head);
   }
@@ -154,8 +154,7 @@ final class ConnectionReads {
   }
 
   private void advanceLoggedClock(ActiveSession session, ReadBatch batch) {
-    // If the wall clock has stepped back, no entry would reach the batch's time.
-    batch.timeMillis = Math.min(batch.timeMillis, service.getTimeMillis());
+
     WriteJob.Listener onResult =
         (_, result) -> {
           switch (result) {

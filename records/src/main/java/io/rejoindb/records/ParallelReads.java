@@ -1,6 +1,7 @@
 package io.rejoindb.records;
 
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.UnloggedExpiryException;
 import io.rejoindb.records.store.RowReader;
 import java.util.List;
@@ -20,7 +21,7 @@ final class ParallelReads {
 
   private final List<Request> requests;
   private final RowReader snapshot;
-  private final long timeMillis;
+  private final ReadTime time;
   private final Semaphore finishedRequests = new Semaphore(0);
 
   // The monitor guards the fields below.
@@ -33,10 +34,10 @@ final class ParallelReads {
   private @Nullable RuntimeException failure;
 
   /** No request is started once {@code maxBytes} have been read. */
-  ParallelReads(List<Request> requests, RowReader snapshot, long timeMillis, long maxBytes) {
+  ParallelReads(List<Request> requests, RowReader snapshot, ReadTime time, long maxBytes) {
     this.requests = requests;
     this.snapshot = snapshot;
-    this.timeMillis = timeMillis;
+    this.time = time;
     remainingBytes = maxBytes;
     endIndex = requests.size();
   }
@@ -58,7 +59,7 @@ final class ParallelReads {
 
   private void executeRequests() {
     for (int index; (index = claimIndex()) != NO_INDEX; ) {
-      KeyspaceReader keyspace = new KeyspaceReader(snapshot, timeMillis);
+      KeyspaceReader keyspace = new KeyspaceReader(snapshot, time);
       try {
         requests.get(index).execute(keyspace);
         countReadBytes(keyspace.getReadBytes());

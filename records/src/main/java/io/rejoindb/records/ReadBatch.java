@@ -1,6 +1,7 @@
 package io.rejoindb.records;
 
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.UnloggedExpiryException;
 import io.rejoindb.records.store.CacheMissException;
 import io.rejoindb.records.store.RocksStateStore;
@@ -47,11 +48,7 @@ final class ReadBatch extends RequestBatch {
   State state = State.WAITING;
   boolean hasBeenOnWorker;
 
-  /**
-   * Keys that expire after this time count as live. It is not renewed when the batch waits for the
-   * logged clock, so that one entry is enough however many keys expire meanwhile.
-   */
-  long timeMillis;
+  ReadTime time;
 
   private int executedCount;
   private int completedCount;
@@ -59,8 +56,8 @@ final class ReadBatch extends RequestBatch {
   private boolean isNextRequestScan;
   private boolean hasPrefetched;
 
-  ReadBatch(long timeMillis) {
-    this.timeMillis = timeMillis;
+  ReadBatch(ReadTime time) {
+    this.time = time;
   }
 
   /** Executes requests from the cache, without blocking. */
@@ -104,7 +101,7 @@ final class ReadBatch extends RequestBatch {
   private boolean tryExecuteInParallel(RowSnapshot snapshot) {
     List<Request> remaining = requests.subList(executedCount, requests.size());
     int count =
-        new ParallelReads(remaining, snapshot, timeMillis, MAX_BYTES_PER_TURN)
+        new ParallelReads(remaining, snapshot, time, MAX_BYTES_PER_TURN)
             .execute(ForkJoinTask.getPool());
     executedCount += count;
     return count > 0;
@@ -117,7 +114,7 @@ final class ReadBatch extends RequestBatch {
           isNextRequestScan = true;
           return TurnResult.NEEDS_WORKER;
         }
-        KeyspaceReader keyspace = new KeyspaceReader(rows.get(), timeMillis);
+        KeyspaceReader keyspace = new KeyspaceReader(rows.get(), time);
         requests.get(executedCount).execute(keyspace);
         turnBytes += keyspace.getReadBytes();
         executedCount++;

@@ -1,8 +1,9 @@
 package io.rejoindb.records;
 
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import java.time.Duration;
-import java.time.InstantSource;
 
 /**
  * The settings of a {@link RecordService}.
@@ -11,7 +12,7 @@ import java.time.InstantSource;
  * @param maxRowCacheBytes the size to which the cache of hot records may grow, in direct buffers
  * @param maxQueuedBytes the size of the waiting write requests from which further ones are refused
  * @param maxQueueDelay how long a write request may wait to be executed before it is refused
- * @param clock the wall clock, by which keys expire
+ * @param clock the clock by which keys expire
  */
 public record RecordOptions(
     long blockCacheBytes,
@@ -19,9 +20,10 @@ public record RecordOptions(
     long maxQueuedBytes,
     Duration maxQueueDelay,
     TokenPolicy tokenPolicy,
-    InstantSource clock) {
+    AgreedClock clock) {
   /** Returns the given settings, and for the others defaults that suit the maximum heap size. */
-  public static RecordOptions createDefault(long blockCacheBytes, TokenPolicy tokenPolicy) {
+  public static RecordOptions createDefault(
+      long blockCacheBytes, TokenPolicy tokenPolicy, AgreedClock clock) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new RecordOptions(
         blockCacheBytes,
@@ -29,10 +31,12 @@ public record RecordOptions(
         Math.min(heapBytes / 8, 128 << 20),
         Duration.ofSeconds(1),
         tokenPolicy,
-        InstantSource.system());
+        clock);
   }
 
+  /** Returns the defaults for a service whose only clock is that of this process. */
   public static RecordOptions createDefault() {
-    return createDefault(32 << 20, TokenPolicy.DEFAULT);
+    return createDefault(
+        32 << 20, TokenPolicy.DEFAULT, () -> AgreedTime.ofMillis(System.currentTimeMillis()));
   }
 }

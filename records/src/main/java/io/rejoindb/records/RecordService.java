@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.store.DigestStatus;
 import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.RocksStateStore;
@@ -150,8 +151,8 @@ public final class RecordService {
     return readWorkers;
   }
 
-  long getTimeMillis() {
-    return options.clock().millis();
+  ReadTime createReadTime() {
+    return new ReadTime(options.clock());
   }
 
   void reportFailure(Throwable failure) {

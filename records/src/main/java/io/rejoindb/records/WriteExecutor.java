@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.ChunkWriter;
@@ -46,6 +47,8 @@ final class WriteExecutor {
    * executor, waits for the next entry; otherwise a time to live would start before its request.
    */
   private static final long MAX_ARRIVAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long CLOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ServingSession session;
   private final ServingPort port;
@@ -133,14 +136,20 @@ final class WriteExecutor {
 
   private void serve(KeyspaceWriter keyspace) {
     keyspace.getChunks().endStaging();
-    if (overlay.getOpenBytes() > 0) {
-      proposeEntry(keyspace, false);
-    }
     while (!isStopped) {
       long overdueNanos = Math.min(queue.refuseOverdueJobs(), deferredWrites.refuseOverdueJobs());
-      long expiryMillis =
-          keyspace.getMillisUntilNextExpiry(options.clock().millis()) + EXPIRY_DELAY_MILLIS;
-      boolean hasWork = !startedJobs.isEmpty() || !queue.isEmpty() || expiryMillis <= 0;
+      long nowNanos = System.nanoTime();
+      AgreedTime time = options.clock().findTime();
+      if (time == null) {
+        LockSupport.parkNanos(CLOCK_RETRY_NANOS);
+        continue;
+      }
+      long expiryMillis = keyspace.getMillisUntilNextExpiry(time) + EXPIRY_DELAY_MILLIS;
+      boolean hasWork =
+          !startedJobs.isEmpty()
+              || !queue.isEmpty()
+              || expiryMillis <= 0
+              || overlay.getOpenBytes() > 0;
       // Set before capacity is checked, so that a commit in between still ends the wait.
       isWaitingForCapacity = hasWork || !deferredWrites.isEmpty();
       releaseAppliedEntries();
@@ -151,7 +160,7 @@ final class WriteExecutor {
         LockSupport.parkNanos(overdueNanos);
       } else {
         isWaitingForCapacity = false;
-        proposeEntry(keyspace, expiryMillis <= 0);
+        proposeEntry(keyspace, time, nowNanos, expiryMillis <= 0);
       }
     }
   }
@@ -168,18 +177,19 @@ final class WriteExecutor {
     }
   }
 
-  private void proposeEntry(KeyspaceWriter keyspace, boolean isExpiryDue) {
+  private void proposeEntry(
+      KeyspaceWriter keyspace, AgreedTime time, long nowNanos, boolean isExpiryDue) {
     Proposal proposal = new Proposal(this::onCommit, this::stop);
     openProposal = proposal;
-    long nowNanos = System.nanoTime();
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    keyspace.beginEntry(options.clock().millis(), nowMillis - lastEntryMillis);
-    lastEntryMillis = nowMillis;
-    boolean isFull = executeJobs(keyspace, proposal, nowNanos);
-    // With a backlog of small requests, entries are slow to commit and the limit would starve it.
-    if (canStageChunk() || (isFull && !deferredWrites.isEmpty())) {
-      stageChunk(keyspace, proposal);
+    if (keyspace.beginEntry(time, nowMillis - lastEntryMillis)) {
+      boolean isFull = executeJobs(keyspace, proposal, nowNanos);
+      // With a backlog of small requests, entries are slow to commit and the limit would starve it.
+      if (canStageChunk() || (isFull && !deferredWrites.isEmpty())) {
+        stageChunk(keyspace, proposal);
+      }
     }
+    lastEntryMillis = nowMillis;
     if (isExpiryDue) {
       keyspace.deleteExpiredRecords();
     }

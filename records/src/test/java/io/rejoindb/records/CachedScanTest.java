@@ -46,7 +46,8 @@ class CachedScanTest extends ServingFixture {
     client.call("HGETALL h");
     write("HSET h c 2");
     write("HDEL h a");
-    KeyspaceReader cached = new KeyspaceReader(getStore().getCachedRows(), 0);
+    KeyspaceReader cached =
+        new KeyspaceReader(getStore().getCachedRows(), leader.service.createReadTime());
     assertThat(cached.openHash("h".getBytes(UTF_8)).readAllFields())
         .extracting(field -> new String(field.name(), UTF_8))
         .containsExactlyInAnyOrder("b", "c");

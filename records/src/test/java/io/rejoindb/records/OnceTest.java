@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,8 +118,7 @@ class OnceTest extends ServingFixture {
       byte[] token = createToken(isSequenced, 1);
       long startNanos = System.nanoTime();
       assertThat(callOnce(connection, token, "INCR a")).isEqualTo("1");
-      replica.timeMillis.addAndGet(Duration.ofDays(1).toMillis());
-      TestReplica.waitUntil(() -> callOnce(connection, token, "INCR a").equals("2"));
+      advanceAgreedTimeUntil(replica, () -> callOnce(connection, token, "INCR a").equals("2"));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(window.minusMillis(1));
     }
@@ -132,7 +132,7 @@ class OnceTest extends ServingFixture {
       TestConnection connection = replica.startServing().connect();
       assertThat(callOnce(connection, createToken(true, 9), "INCR a")).isEqualTo("1");
       assertThat(connection.call("RJ.ONCE b marker INCR b")).isEqualTo("1");
-      TestReplica.waitUntil(() -> connection.call("RJ.ONCE b marker INCR b").equals("2"));
+      advanceAgreedTimeUntil(replica, () -> connection.call("RJ.ONCE b marker INCR b").equals("2"));
 
       assertThat(callOnce(connection, createToken(true, 5), "INCR a")).isEqualTo("2");
       replica.stopServing(ProposalCallback::onOutcomeUnknown);
@@ -151,6 +151,28 @@ class OnceTest extends ServingFixture {
       assertThat(connection.call("RJ.ONCE a t1 INCR a")).isEqualTo("1");
       assertThat(connection.call("GET a")).isEqualTo("1");
     }
+  }
+
+  @Test
+  void tokenOutlivesItsWindowOnAMonotonicClockThatRunsAhead() throws IOException {
+    Duration window = Duration.ofMillis(10);
+    try (TestReplica replica =
+        new TestReplica(directory.resolve("short"), new TokenPolicy(window, 1 << 20), 1 << 20)) {
+      TestConnection connection = replica.startServing().connect();
+      for (int windowCount = 0; windowCount < 5; windowCount++) {
+        assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");
+        long startNanos = System.nanoTime();
+        TestReplica.waitUntil(() -> System.nanoTime() - startNanos > window.toNanos());
+      }
+    }
+  }
+
+  /** Advances the agreed time by a day before each check of {@code condition}. */
+  private static void advanceAgreedTimeUntil(TestReplica replica, BooleanSupplier condition) {
+    TestReplica.waitUntil(() -> {
+      replica.timeMillis.addAndGet(Duration.ofDays(1).toMillis());
+      return condition.getAsBoolean();
+    });
   }
 
   private static String callOnce(TestConnection connection, byte[] token, String command) {

@@ -29,7 +29,9 @@ class PrefetcherTest extends ServingFixture {
   }
 
   private boolean isCached(int id) {
-    KeyspaceReader cached = new KeyspaceReader(((RocksStateStore) leader.store).getCachedRows(), 0);
+    KeyspaceReader cached =
+        new KeyspaceReader(
+            ((RocksStateStore) leader.store).getCachedRows(), leader.service.createReadTime());
     try {
       return cached.findString(("k" + id).getBytes(UTF_8)) != null;
     } catch (CacheMissException _) {

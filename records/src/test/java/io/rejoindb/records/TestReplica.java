@@ -3,6 +3,8 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -24,8 +26,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +43,15 @@ import org.jspecify.annotations.Nullable;
 final class TestReplica implements ServingPort, AutoCloseable {
   static final String STORE_DIRECTORY = "store";
 
-  /** The wall clock. It stands still unless a test sets it. */
+  /** The agreed time. It stands still unless a test sets it. */
   final AtomicLong timeMillis = new AtomicLong(1_800_000_000_000L);
 
-  /** Runs on the thread that has read the wall clock, before that thread uses the result. */
+  /** How far the time that a majority has reached is behind {@link #timeMillis}. */
+  volatile long uncertaintyMillis;
+
+  volatile boolean isTimeKnown = true;
+
+  /** Runs on the thread that has read the clock, before that thread uses the result. */
   volatile Runnable afterClockRead = () -> {};
 
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -77,9 +82,12 @@ final class TestReplica implements ServingPort, AutoCloseable {
       throws IOException {
     Files.createDirectories(directory.resolve(STORE_DIRECTORY));
     disk = LocalDisk.lock(directory);
-    InstantSource clock =
+    AgreedClock clock =
         () -> {
-          Instant time = Instant.ofEpochMilli(timeMillis.get());
+          boolean isKnown = isTimeKnown;
+          long currentMillis = timeMillis.get();
+          AgreedTime time =
+              isKnown ? new AgreedTime(currentMillis - uncertaintyMillis, currentMillis) : null;
           afterClockRead.run();
           return time;
         };
@@ -157,6 +165,12 @@ final class TestReplica implements ServingPort, AutoCloseable {
   synchronized void setCommitHeld(boolean isHeld) {
     isCommitHeld = isHeld;
     makeProgress();
+  }
+
+  /** Commits the present proposals, and holds later ones. */
+  synchronized void commitHeldProposals() {
+    setCommitHeld(false);
+    setCommitHeld(true);
   }
 
   synchronized void setApplyHeld(boolean isHeld) {

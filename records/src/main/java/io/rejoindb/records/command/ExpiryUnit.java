@@ -22,7 +22,10 @@ enum ExpiryUnit {
   long parseTime(KeyspaceReader keyspace, Arguments arguments, int index) {
     long amount = arguments.getLong(index);
     try {
-      return Math.addExact(Math.multiplyExact(amount, unitMillis), getOrigin(keyspace));
+      // A time to live that is not positive must yield a time that has been reached.
+      long origin =
+          isRelative && amount <= 0 ? keyspace.getTime().reachedMillis() : getOrigin(keyspace);
+      return Math.addExact(Math.multiplyExact(amount, unitMillis), origin);
     } catch (ArithmeticException _) {
       throw createError(arguments);
     }
@@ -43,7 +46,7 @@ enum ExpiryUnit {
   }
 
   private long getOrigin(KeyspaceReader keyspace) {
-    return isRelative ? keyspace.getTimeMillis() : 0;
+    return isRelative ? keyspace.getTime().currentMillis() : 0;
   }
 
   private static CommandException createError(Arguments arguments) {

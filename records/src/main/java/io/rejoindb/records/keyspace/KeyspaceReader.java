@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
@@ -15,12 +16,11 @@ public class KeyspaceReader {
   private final RowReader rows;
   private long readBytes;
 
-  /** The local time, in Unix milliseconds. */
-  long localTimeMillis;
+  ReadTime time;
 
-  public KeyspaceReader(RowReader rows, long localTimeMillis) {
+  public KeyspaceReader(RowReader rows, ReadTime time) {
     this.rows = rows;
-    this.localTimeMillis = localTimeMillis;
+    this.time = time;
   }
 
   /** Starts counting against the size limits of one request. */
@@ -44,9 +44,8 @@ public class KeyspaceReader {
     }
   }
 
-  /** Returns the time from which a time to live is measured, in Unix milliseconds. */
-  public final long getTimeMillis() {
-    return Math.max(localTimeMillis, getMetadata().clockMillis);
+  public final AgreedTime getTime() {
+    return time.getTime();
   }
 
   public final long getKeyCount() {
@@ -147,7 +146,7 @@ public class KeyspaceReader {
     if (expiryTime <= getMetadata().clockMillis) {
       return true;
     }
-    if (expiryTime <= localTimeMillis) {
+    if (time.hasReached(expiryTime)) {
       throw new UnloggedExpiryException();
     }
     return false;

@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -28,17 +29,21 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   private static final int MAX_EXPIRY_BATCH_BYTES = 256 << 10;
 
+  /** The agreed time may step forward, so no wait for an expiry is longer than this. */
+  private static final long MAX_EXPIRY_WAIT_MILLIS = 1000;
+
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private final ExpiryIndex expiryIndex;
   private final TokenTable tokens;
+  private final TokenClock tokenClock = new TokenClock();
   private final ChunkWriter chunks;
   private final CreationLog creationLog = new CreationLog();
   private long requestStartBytes;
 
   /** Creates the writer of a session in {@code history}. */
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
-    super(overlay, 0);
+    super(overlay, new ReadTime(() -> null));
     this.overlay = overlay;
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
@@ -50,18 +55,22 @@ public final class KeyspaceWriter extends KeyspaceReader {
   /**
    * Starts a log entry, whose commands all run at one time.
    *
-   * @param wallTimeMillis the local time
    * @param elapsedMillis the monotonic time since this session's previous entry
+   * @return false if no command may run in this entry, because the logged clock is ahead of {@code
+   *     entryTime}. It goes back once such entries have deleted the keys that it declared expired.
    */
-  public void beginEntry(long wallTimeMillis, long elapsedMillis) {
-    localTimeMillis = wallTimeMillis;
-    // The logged clock may go back only when no key that it declared expired is still stored. A
-    // leader whose clock was far ahead thus does not stop time for its successors.
-    if (wallTimeMillis > metadata.clockMillis
-        || expiryIndex.getEarliestTime() > metadata.clockMillis) {
-      metadata.clockMillis = wallTimeMillis;
+  public boolean beginEntry(AgreedTime entryTime, long elapsedMillis) {
+    time = new ReadTime(() -> entryTime);
+    tokens.advanceTime(tokenClock.advanceTime(entryTime.reachedMillis(), elapsedMillis));
+    if (metadata.clockMillis <= entryTime.currentMillis()) {
+      metadata.clockMillis = Math.max(metadata.clockMillis, entryTime.reachedMillis());
+    } else if (expiryIndex.findExpiredKeys(metadata.clockMillis).isEmpty()) {
+      metadata.clockMillis = entryTime.reachedMillis();
+    } else {
+      deleteExpiredRecords();
+      return false;
     }
-    tokens.advanceTime(elapsedMillis);
+    return true;
   }
 
   /** Ends the log entry and returns its payload. */
@@ -215,11 +224,11 @@ public final class KeyspaceWriter extends KeyspaceReader {
   }
 
   /** Returns for how long, at least, {@link #deleteExpiredRecords} has nothing to do. */
-  public long getMillisUntilNextExpiry(long wallTimeMillis) {
+  public long getMillisUntilNextExpiry(AgreedTime now) {
     long earliestTime = expiryIndex.getEarliestTime();
-    return earliestTime <= metadata.clockMillis && wallTimeMillis < metadata.clockMillis
+    return earliestTime <= metadata.clockMillis && now.reachedMillis() < metadata.clockMillis
         ? Integer.MIN_VALUE
-        : earliestTime - wallTimeMillis;
+        : Math.min(earliestTime - now.reachedMillis(), MAX_EXPIRY_WAIT_MILLIS);
   }
 
   /** Deletes some of the expired records. */

@@ -1,8 +1,9 @@
 package io.rejoindb.records.keyspace;
 
 /**
- * A read met a key that has expired by the local clock but not by the clock in the log. It must not
- * answer until an entry has advanced that clock: the next leader's own clock may be slower.
+ * A read met a key that has expired by the agreed time but not by the clock in the log, or needs
+ * the agreed time while it is unknown. It must not answer until another entry has committed: the
+ * next leader's agreed time may be earlier.
  */
 public final class UnloggedExpiryException extends RuntimeException {
   private static final long serialVersionUID = 1L;

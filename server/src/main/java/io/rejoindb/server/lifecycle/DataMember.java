@@ -92,7 +92,8 @@ final class DataMember implements Member {
   private static RecordOptions createRecordOptions(ClusterConfig config) {
     TokenPolicy tokenPolicy =
         new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
-    return RecordOptions.createDefault(config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy);
+    return RecordOptions.createDefault(
+        config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy, RecordOptions.createDefault().clock());
   }
 
   @Override

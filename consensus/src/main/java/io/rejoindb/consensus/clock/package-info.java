@@ -1,0 +1,2 @@
+/** The wall-clock time on which a majority of a group's data voters agrees. */
+package io.rejoindb.consensus.clock;
