@@ -78,6 +78,18 @@ class LinkFaultsTest {
     assertThat(load.verify().failedRequestCount()).isZero();
   }
 
+  @Test
+  void connectionsThatStayOpenButDeliverNothingAreReplaced() throws Exception {
+    cluster.getLinks().stallOpenConnections();
+
+    load.waitForWrites();
+    cluster.waitUntilHealthy();
+    // An election needs the connections between followers, which may have been idle so far.
+    cluster.kill(List.of(cluster.waitForLeader(GROUP)));
+    load.waitForWrites();
+    load.verify();
+  }
+
   private void setCut(MemberName source, MemberName destination, boolean isCut) {
     Addresses addresses = cluster.getAddresses();
     cluster

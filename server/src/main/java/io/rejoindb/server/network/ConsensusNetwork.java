@@ -72,6 +72,9 @@ public final class ConsensusNetwork {
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
+    long intervalMillis = DeliveryMonitor.CHECK_INTERVAL_MILLIS;
+    eventLoop.scheduleWithFixedDelay(
+        this::checkLinks, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
@@ -101,7 +104,11 @@ public final class ConsensusNetwork {
       refreshPending = true;
       eventLoop.execute(() -> {
         refreshPending = false;
-        dialer.setTargets(addressSources.collectAddresses(endpoints.values()));
+        Set<MemberAddress> targets = addressSources.collectAddresses(endpoints.values());
+        links.values().stream()
+            .filter(Link::isStalled)
+            .forEach(link -> targets.addAll(link.getTargets()));
+        dialer.setTargets(targets);
       });
     }
   }
@@ -133,9 +140,49 @@ public final class ConsensusNetwork {
     return CompletableFuture.failedFuture(new IOException("another process runs as " + expected));
   }
 
-  private void publishCores() {
+  /** Dials the peers of stalled links. Only one that is running can complete the handshake. */
+  private void checkLinks() {
+    for (Link link : links.values()) {
+      if (link.checkDelivery()) {
+        link.getTargets().forEach(dialer::resetBackoff);
+        refreshAddresses();
+      }
+      if (link.isStalled() && hasDeliveringLink(link.getAdvertisedTarget())) {
+        link.closeStalledConnections(); // A successor has its name and address.
+      }
+    }
+  }
+
+  /**
+   * Ends stalled links whose process is no longer at {@code target}. A proxy may never close them.
+   */
+  private void closeStalledLinks(MemberAddress target) {
+    for (Link link : links.values()) {
+      if (link.getAdvertisedTarget().equals(target)) {
+        link.closeStalledConnections();
+      }
+    }
+  }
+
+  private boolean hasDeliveringLink(MemberAddress target) {
+    for (Link link : links.values()) {
+      if (link.getRemote().name().equals(target.name())
+          && link.getAddresses().contains(target.address())
+          && !link.isStalled()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Frame.CoreList renewCoreList() {
     List<HostedCore> cores = endpoints.values().stream().map(CoreEndpoint::getCore).toList();
     coreList = new Frame.CoreList(coreList.version() + 1, cores);
+    return coreList;
+  }
+
+  private void publishCores() {
+    renewCoreList();
     links.values().forEach(link -> link.sendCoreList(coreList));
     refreshAddresses();
   }
@@ -144,16 +191,23 @@ public final class ConsensusNetwork {
     ProcessInfo remote = PeerConnector.getRemote(channel);
     Link link =
         links.computeIfAbsent(
-            remote.instanceId(), _ -> new Link(remote, PeerConnector.getProtocol(channel)));
-    channel.pipeline().addLast(new FrameHandler(link));
-    link.addChannel(channel, dialedAddress);
+            remote.instanceId(),
+            _ -> new Link(remote, PeerConnector.getProtocol(channel), this::renewCoreList));
+    if (link.isStalled()) {
+      problemLog.accept("replacing the connection to " + remote + ", which delivers nothing");
+    }
+    DeliveryMonitor monitor = new DeliveryMonitor();
+    channel.pipeline().addLast(new FrameHandler(link, monitor));
+    link.addChannel(channel, monitor, dialedAddress);
     link.sendCoreList(coreList);
     // A channel can close within a core's call to send; the core must not be called back there.
-    channel.closeFuture().addListener(_ -> eventLoop.execute(() -> removeChannel(link, channel)));
+    channel
+        .closeFuture()
+        .addListener(_ -> eventLoop.execute(() -> removeChannel(link, channel, monitor)));
   }
 
-  private void removeChannel(Link link, Channel channel) {
-    if (link.removeChannel(channel)) {
+  private void removeChannel(Link link, Channel channel, DeliveryMonitor monitor) {
+    if (link.removeChannel(channel, monitor)) {
       List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.updateRoutes(link, true));
     }
     if (link.isConnected()) {
@@ -161,8 +215,7 @@ public final class ConsensusNetwork {
     }
     // Dialing at once tells a dead process, whose address refuses, from a broken connection.
     links.remove(link.getRemote().instanceId());
-    for (Address address : link.getAddresses()) {
-      MemberAddress target = new MemberAddress(link.getRemote().name(), address);
+    for (MemberAddress target : link.getTargets()) {
       addressSources.learnAddress(target);
       if (link.getAgeNanos() >= MIN_STABLE_LINK_NANOS) {
         dialer.resetBackoff(target);
@@ -171,7 +224,7 @@ public final class ConsensusNetwork {
     refreshAddresses();
   }
 
-  private void handleFrame(Link link, Frame frame) {
+  private void handleFrame(Link link, Channel channel, Frame frame) {
     switch (frame) {
       case Frame.CoreMessage message -> {
         CoreEndpoint recipient = endpoints.get(message.recipientNumber());
@@ -188,6 +241,8 @@ public final class ConsensusNetwork {
           shareAddresses(link);
         }
       }
+      case Frame.Ping _ -> link.sendFrame(channel, new Frame.Pong());
+      case Frame.Pong _ -> {}
       case Frame.AddressList list -> {
         list.addresses().forEach(addressSources::learnAddress);
         refreshAddresses();
@@ -201,7 +256,7 @@ public final class ConsensusNetwork {
         links.values().stream()
             .filter(link -> link != recipient)
             .filter(link -> link.getCores().stream().anyMatch(c -> recipient.hostsGroup(c.group())))
-            .map(link -> new MemberAddress(link.getRemote().name(), link.getRemote().address()))
+            .map(Link::getAdvertisedTarget)
             .toList();
     recipient.write(new Frame.AddressList(addresses));
     recipient.flush();
@@ -209,16 +264,26 @@ public final class ConsensusNetwork {
 
   private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final Link link;
+    private final DeliveryMonitor monitor;
 
-    FrameHandler(Link link) {
+    FrameHandler(Link link, DeliveryMonitor monitor) {
       this.link = link;
+      this.monitor = monitor;
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
       if (link.isConnected()) {
-        handleFrame(link, FrameCodec.decode(frame));
+        Frame frame = FrameCodec.decode(input);
+        monitor.recordReadFrame(frame instanceof Frame.Pong || frame instanceof Frame.AddressList);
+        handleFrame(link, context.channel(), frame);
       }
+    }
+
+    /** Also follows a read that completed no frame. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      monitor.recordReadBytes();
     }
 
     @Override
@@ -237,16 +302,8 @@ public final class ConsensusNetwork {
     @Override
     public boolean isConnected(MemberAddress target) {
       ProcessInfo self = transport.getSelf();
-      if (target.name().equals(self.name()) && target.address().equals(self.address())) {
-        return true;
-      }
-      for (Link link : links.values()) {
-        if (link.getRemote().name().equals(target.name())
-            && link.getAddresses().contains(target.address())) {
-          return true;
-        }
-      }
-      return false;
+      return (target.name().equals(self.name()) && target.address().equals(self.address()))
+          || hasDeliveringLink(target);
     }
 
     @Override
@@ -256,6 +313,9 @@ public final class ConsensusNetwork {
 
     @Override
     public void onDialFailed(MemberAddress target, Throwable cause, int attemptCount) {
+      if (isRefusal(cause)) {
+        closeStalledLinks(target);
+      }
       if (isRefusal(cause) && !isInUse(target.address())) {
         List.copyOf(endpoints.values())
             .forEach(endpoint -> endpoint.getListener().onConnectionRefused(target.address()));

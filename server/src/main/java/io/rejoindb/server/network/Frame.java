@@ -16,6 +16,12 @@ sealed interface Frame {
   /** The processes of the receiver's groups that the sender is connected to. */
   record AddressList(List<MemberAddress> addresses) implements Frame {}
 
+  /** Asks for a {@link Pong} on the same connection. */
+  record Ping() implements Frame {}
+
+  /** Confirms that the sender receives on this connection. */
+  record Pong() implements Frame {}
+
   /** A message from one of the sender's cores to one of the receiver's. */
   record CoreMessage(int senderNumber, int recipientNumber, Envelope envelope) implements Frame {}
 }

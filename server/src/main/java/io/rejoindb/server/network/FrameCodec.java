@@ -18,6 +18,8 @@ final class FrameCodec {
   private static final byte CORE_LIST = 0;
   private static final byte ADDRESS_LIST = 1;
   private static final byte CORE_MESSAGE = 2;
+  private static final byte PING = 3;
+  private static final byte PONG = 4;
   private static final int MESSAGE_HEADER_LENGTH = 1 + 2 * Integer.BYTES;
 
   private FrameCodec() {}
@@ -27,12 +29,15 @@ final class FrameCodec {
     return switch (frame) {
       case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
       case Frame.CoreList _, Frame.AddressList _ -> PeerProtocol.V1;
+      case Frame.Ping _, Frame.Pong _ -> PeerProtocol.V2;
     };
   }
 
   static ByteBuf encode(Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
     return switch (frame) {
       case Frame.CoreMessage message -> encodeMessage(message, protocol, allocator);
+      case Frame.Ping _ -> allocator.ioBuffer(1).writeByte(PING);
+      case Frame.Pong _ -> allocator.ioBuffer(1).writeByte(PONG);
       case Frame.CoreList list -> {
         ByteBuf output = allocator.ioBuffer().writeByte(CORE_LIST).writeLong(list.version());
         for (HostedCore core : list.cores()) {
@@ -62,6 +67,8 @@ final class FrameCodec {
               input.readInt(), input.readInt(), MessageCodec.decode(input.nioBuffer()));
       case CORE_LIST -> new Frame.CoreList(input.readLong(), readList(input, FrameCodec::readCore));
       case ADDRESS_LIST -> new Frame.AddressList(readList(input, FrameCodec::readMemberAddress));
+      case PING -> new Frame.Ping();
+      case PONG -> new Frame.Pong();
       default -> throw new IllegalArgumentException("unknown frame type " + type);
     };
   }

@@ -5,6 +5,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import java.util.ArrayList;
@@ -16,14 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to one other process, and the cores that it hosts.
  *
- * <p>There is more than one connection when both sides dialed at once, or one side dialed two
- * addresses. Both sides then send on the one with the lowest id. They close the others only after a
- * delay, so that frames in flight arrive and neither side sees the last connection close.
+ * <p>There is more than one connection when both sides dialed at once, one side dialed two
+ * addresses, or a stalled connection is being replaced. Both sides then send on the one with the
+ * lowest id, which is usually the newest. They close the others only after a delay, so that frames
+ * in flight arrive and neither side sees the last connection close.
  */
 final class Link {
   static final long DUPLICATE_CLOSE_DELAY_MILLIS = 1000;
@@ -31,16 +34,24 @@ final class Link {
   /** The bound of the outbound queue: above the core's window plus one largest entry. */
   static final WriteBufferWaterMark QUEUE_LIMITS = new WriteBufferWaterMark(40 << 20, 48 << 20);
 
+  private record Connection(Channel channel, DeliveryMonitor monitor) {}
+
   private final ProcessInfo remote;
   private final PeerProtocol protocol;
+  private final Supplier<Frame.CoreList> newCoreLists;
   private final long creationNanos = System.nanoTime();
-  private final List<Channel> channels = new ArrayList<>(2);
+  private final List<Connection> connections = new ArrayList<>(2);
   private final SequencedSet<Address> addresses = new LinkedHashSet<>();
   private final Map<Integer, HostedCore> cores = new HashMap<>();
   private long coreListVersion = -1;
   private boolean flushPending;
 
-  Link(ProcessInfo remote, PeerProtocol protocol) {
+  /**
+   * Creates a link. {@code newCoreLists} gives this process's cores, each time with a higher
+   * version.
+   */
+  Link(ProcessInfo remote, PeerProtocol protocol, Supplier<Frame.CoreList> newCoreLists) {
+    this.newCoreLists = newCoreLists;
     this.protocol = protocol;
     this.remote = remote;
     addresses.add(remote.address());
@@ -57,6 +68,14 @@ final class Link {
   /** Returns the addresses that reach the process; the last one that was dialed comes first. */
   SequencedSet<Address> getAddresses() {
     return addresses;
+  }
+
+  List<MemberAddress> getTargets() {
+    return addresses.stream().map(address -> new MemberAddress(remote.name(), address)).toList();
+  }
+
+  MemberAddress getAdvertisedTarget() {
+    return new MemberAddress(remote.name(), remote.address());
   }
 
   Collection<HostedCore> getCores() {
@@ -82,38 +101,67 @@ final class Link {
     return true;
   }
 
-  void addChannel(Channel channel, @Nullable Address dialedAddress) {
+  void addChannel(Channel channel, DeliveryMonitor monitor, @Nullable Address dialedAddress) {
     if (dialedAddress != null) {
       addresses.addFirst(dialedAddress);
     }
     channel.config().setWriteBufferWaterMark(QUEUE_LIMITS);
     flush();
-    channels.add(channel);
-    channels.sort(Comparator.comparing(PeerTransport::getConnectionId));
-    for (Channel duplicate : channels.subList(1, channels.size())) {
-      channel
-          .eventLoop()
-          .schedule(
-              () -> closeIfUnused(duplicate), DUPLICATE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    if (isConnected()) {
+      sendPing(connections.getFirst()); // The peer may have dialed because this one is stalled.
     }
+    connections.add(new Connection(channel, monitor));
+    connections.sort(
+        Comparator.comparing(connection -> PeerTransport.getConnectionId(connection.channel())));
+    connections.subList(1, connections.size()).forEach(this::scheduleDuplicateClose);
+    closeReplacedConnections();
   }
 
-  /** Removes a closed channel, and returns whether it was the one in use. */
-  boolean removeChannel(Channel channel) {
-    boolean inUse = isInUse(channel);
-    channels.remove(channel);
-    return inUse;
+  /** Removes a closed channel, and returns whether frames may have been lost on it. */
+  boolean removeChannel(Channel channel, DeliveryMonitor monitor) {
+    Connection connection = new Connection(channel, monitor);
+    boolean inUse = connections.indexOf(connection) == 0;
+    connections.remove(connection);
+    return inUse || monitor.isPongPending();
   }
 
   boolean isConnected() {
-    return !channels.isEmpty();
+    return !connections.isEmpty();
+  }
+
+  /** Returns whether the connection in use needs a replacement, unless the peer is paused. */
+  boolean isStalled() {
+    return isConnected() && connections.getFirst().monitor().isStalled();
+  }
+
+  /** Runs one check of the connection in use, and returns whether it has become stalled. */
+  boolean checkDelivery() {
+    boolean wasStalled = isStalled();
+    Connection connection = connections.getFirst();
+    switch (connection.monitor().runCheck()) {
+      case SEND_PING -> sendPing(connection);
+      case SEND_PONG -> sendFrame(connection.channel(), new Frame.Pong());
+      case NONE -> {}
+    }
+    closeReplacedConnections();
+    return isStalled() && !wasStalled;
+  }
+
+  void closeStalledConnections() {
+    for (Connection connection : connections) {
+      if (connection.monitor().isStalled()) {
+        connection.channel().close();
+      }
+    }
   }
 
   /**
    * Queues {@code frame} until {@link #flush}, unless the queue is full or the peer predates it.
    */
   void write(Frame frame) {
-    Channel channel = channels.getFirst();
+    Connection connection = connections.getFirst();
+    connection.monitor().recordSentFrame();
+    Channel channel = connection.channel();
     if (channel.isWritable() && protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
       channel.write(FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
       flushPending = true;
@@ -123,7 +171,7 @@ final class Link {
   void flush() {
     if (flushPending && isConnected()) {
       flushPending = false;
-      channels.getFirst().flush();
+      connections.getFirst().channel().flush();
     }
   }
 
@@ -131,19 +179,49 @@ final class Link {
    * Sends {@code list} on every connection, so that it precedes the new cores' messages on each.
    */
   void sendCoreList(Frame.CoreList list) {
-    for (Channel channel : channels) {
-      channel.writeAndFlush(
-          FrameCodec.encode(list, protocol, channel.alloc()), channel.voidPromise());
+    for (Connection connection : connections) {
+      connection.monitor().recordSentFrame();
+      sendFrame(connection.channel(), list);
     }
   }
 
-  private boolean isInUse(Channel channel) {
-    return channels.indexOf(channel) == 0;
+  /** Sends a small frame at once, even if the queue is full. */
+  void sendFrame(Channel channel, Frame frame) {
+    channel.writeAndFlush(
+        FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
   }
 
-  private void closeIfUnused(Channel channel) {
-    if (!isInUse(channel)) {
-      channel.close();
+  /** Version 1 has no ping, but answers each new core list with an address list. */
+  private void sendPing(Connection connection) {
+    connection.monitor().recordSentPing();
+    sendFrame(
+        connection.channel(),
+        protocol.isAtLeast(PeerProtocol.V2) ? new Frame.Ping() : newCoreLists.get());
+  }
+
+  /** The last connection stays open, so that a paused peer is not reported as disconnected. */
+  private void closeReplacedConnections() {
+    if (connections.size() > 1) {
+      closeStalledConnections();
+    }
+  }
+
+  private void scheduleDuplicateClose(Connection duplicate) {
+    duplicate
+        .channel()
+        .eventLoop()
+        .schedule(
+            () -> closeIfUnused(duplicate), DUPLICATE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void closeIfUnused(Connection duplicate) {
+    if (connections.indexOf(duplicate) <= 0) {
+      return;
+    }
+    if (connections.getFirst().monitor().isSilentSincePing()) {
+      scheduleDuplicateClose(duplicate); // It may have to replace the connection in use.
+    } else {
+      duplicate.channel().close();
     }
   }
 }

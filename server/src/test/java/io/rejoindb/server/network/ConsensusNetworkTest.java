@@ -2,7 +2,9 @@ package io.rejoindb.server.network;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
@@ -30,9 +32,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ConsensusNetworkTest {
@@ -196,6 +203,89 @@ class ConsensusNetworkTest {
     assertThat(receiver.takeEvent()).isEqualTo(new Received(sender.peer, createProbe(1)));
   }
 
+  @ParameterizedTest(name = "requests lost: {0}, replies lost: {1}")
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void replacesAConnectionThatDeliversNothing(boolean losesRequests, boolean losesReplies)
+      throws Exception {
+    ChannelFaults senderFaults = new ChannelFaults();
+    ChannelFaults witnessFaults = new ChannelFaults();
+    TestCore sender = new Host("t-0-0", senderFaults).attachCore(0);
+    TestCore witness = new Host("t-witness-0", witnessFaults).attachCore(0);
+    connectCores(witness, sender);
+    List<Channel> stalledChannels = new ArrayList<>();
+    stalledChannels.addAll(losesRequests ? witnessFaults.discardInput() : List.of());
+    stalledChannels.addAll(losesReplies ? senderFaults.discardInput() : List.of());
+
+    sendUntil(sender, witness.peer, () -> stalledChannels.stream().noneMatch(Channel::isOpen));
+
+    // Both cores learn that frames may have been lost.
+    sender.awaitEvent(new Connected(witness.peer));
+    witness.awaitEvent(new Connected(sender.peer));
+    sender.send(witness.peer, createProbe(1));
+    witness.send(sender.peer, createProbe(2));
+    witness.awaitEvent(new Received(sender.peer, createProbe(1)));
+    sender.awaitEvent(new Received(witness.peer, createProbe(2)));
+  }
+
+  @Test
+  void reportsNothingAboutAPausedPeer() throws Exception {
+    ChannelFaults observerChannels = new ChannelFaults();
+    TestCore observer = new Host("t-0-0", observerChannels).attachCore(0);
+    TestCore paused = new Host("t-0-1").attachCore(0);
+    connectCores(observer, paused);
+    int channelCount = observerChannels.getChannelCount();
+    Semaphore resumption = new Semaphore(0);
+
+    paused.host.process.getEventLoop().execute(resumption::acquireUninterruptibly);
+    try {
+      sendUntil(observer, paused.peer, () -> observerChannels.getChannelCount() > channelCount);
+      observer.send(paused.peer, createProbe(1));
+      assertThat(observer.events.poll(2, SECONDS)).isNull();
+    } finally {
+      resumption.release();
+    }
+
+    paused.awaitEvent(new Received(observer.peer, createProbe(1)));
+    assertThat(observer.events).doesNotContain(new Disconnected(paused.peer));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsADeadProcessWhoseConnectionStaysOpen(boolean hasSuccessor) throws Exception {
+    ChannelFaults faults = new ChannelFaults();
+    TestCore observer = new Host("t-0-0", faults).attachCore(0);
+    TestCore crashing = new Host("t-0-1").attachCore(0);
+    connectCores(observer, crashing);
+    faults.isolateChannels();
+
+    crashing.host.process.close();
+    if (hasSuccessor) {
+      Host successor =
+          new Host(
+              new TestProcess(
+                  TestProcess.Options.createDefault("t-0-1"), crashing.host.getAddress()));
+      connectCores(successor.attachCore(0), observer);
+    }
+
+    sendUntil(
+        observer, crashing.peer, () -> observer.events.contains(new Disconnected(crashing.peer)));
+  }
+
+  private static void connectCores(TestCore dialer, TestCore acceptor) throws InterruptedException {
+    dialer.host.configureAddress(acceptor.host);
+    dialer.awaitEvent(new Connected(acceptor.peer));
+    acceptor.awaitEvent(new Connected(dialer.peer));
+  }
+
+  private static void sendUntil(TestCore sender, Peer recipient, BooleanSupplier condition) {
+    await()
+        .atMost(30, SECONDS)
+        .until(() -> {
+          sender.send(recipient, createProbe(0));
+          return condition.getAsBoolean();
+        });
+  }
+
   private static Envelope createProbe(int number) {
     return createEnvelope(new Message.Probe(number));
   }
@@ -211,6 +301,10 @@ class ConsensusNetworkTest {
 
     Host(String name) {
       this(TestProcess.start(TestProcess.Options.createDefault(name)));
+    }
+
+    Host(String name, ChannelFaults faults) {
+      this(TestProcess.start(TestProcess.Options.createDefault(name).withSecurity(faults)));
     }
 
     Host(TestProcess process) {

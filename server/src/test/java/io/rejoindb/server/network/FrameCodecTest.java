@@ -35,6 +35,8 @@ class FrameCodecTest {
     return List.of(
         new Frame.CoreList(7, List.of(core, core)),
         new Frame.AddressList(List.of(new MemberAddress(name, new Address("::1", 65_000)))),
+        new Frame.Ping(),
+        new Frame.Pong(),
         new Frame.CoreMessage(1, 2, envelope));
   }
 

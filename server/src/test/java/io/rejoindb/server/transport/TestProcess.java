@@ -28,7 +28,7 @@ public final class TestProcess implements AutoCloseable {
       return new Options(name, CLUSTER, SECRET, TransportSecurity.PLAINTEXT, Duration.ofMinutes(1));
     }
 
-    Options withSecurity(TransportSecurity newSecurity) {
+    public Options withSecurity(TransportSecurity newSecurity) {
       return new Options(name, cluster, secret, newSecurity, handshakeTimeout);
     }
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The conditions of the directed links between processes. A cut stops peer traffic without closing
@@ -17,6 +18,7 @@ public final class Links {
   private final Set<Address> isolatedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<Address, Bandwidth> inboundBandwidths = new ConcurrentHashMap<>();
   private volatile Duration delay = Duration.ZERO;
+  private final AtomicInteger stallCount = new AtomicInteger();
 
   Links() {}
 
@@ -57,6 +59,15 @@ public final class Links {
     } else {
       isolatedAddresses.remove(address);
     }
+  }
+
+  /** Makes the existing peer connections discard their bytes permanently. Later ones work. */
+  public void stallOpenConnections() {
+    stallCount.incrementAndGet();
+  }
+
+  int getStallCount() {
+    return stallCount.get();
   }
 
   boolean isCut(Link link) {

@@ -128,6 +128,7 @@ final class ProcessProxy implements AutoCloseable {
   private void copyStream(Socket source, Socket destination, @Nullable Link link) {
     Duration delay = link == null ? Duration.ZERO : links.getDelay();
     byte[] buffer = new byte[BUFFER_BYTES];
+    int stallCount = links.getStallCount();
     try (source;
         destination;
         OutputStream output =
@@ -143,7 +144,9 @@ final class ProcessProxy implements AutoCloseable {
         if (byteCount < 0) {
           return;
         }
-        output.write(buffer, 0, byteCount);
+        if (link == null || links.getStallCount() == stallCount) {
+          output.write(buffer, 0, byteCount);
+        }
       }
     } catch (IOException | InterruptedException _) {
       // Closing both sockets passes the failure on.
