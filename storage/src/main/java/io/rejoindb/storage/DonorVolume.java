@@ -48,6 +48,14 @@ public final class DonorVolume implements ImageProvider {
    */
   public static DonorVolume open(Disk disk, StateStore.Factory stores, StorageOptions options)
       throws IOException {
+    Identity identity = readIdentity(disk);
+    DataDirectory directory = new DataDirectory(disk, identity.getDataDirectory());
+    LogReader log = LogReader.openReadOnly(disk, directory.getLogPath(), options.log());
+    AppliedState applied = stores.verify(disk, directory.findStorePath());
+    return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
+  }
+
+  static Identity readIdentity(Disk disk) throws IOException {
     IdentityFiles files = IdentityFiles.read(disk);
     if (files == null) {
       throw new VolumeRefusedException("the volume is empty", null);
@@ -57,10 +65,7 @@ public final class DonorVolume implements ImageProvider {
       throw new VolumeRefusedException(
           "the volume of " + identity.owner() + " holds no records", identity.owner());
     }
-    DataDirectory directory = new DataDirectory(disk, identity.getDataDirectory());
-    LogReader log = LogReader.openReadOnly(disk, directory.getLogPath(), options.log());
-    AppliedState applied = stores.verify(disk, directory.findStorePath());
-    return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
+    return identity;
   }
 
   public VolumeOwner getOwner() {

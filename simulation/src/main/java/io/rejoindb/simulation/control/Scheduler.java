@@ -53,7 +53,7 @@ public final class Scheduler {
   }
 
   public boolean isMember(Member member) {
-    return members.get(member.seatIndex()).equals(member);
+    return members.contains(member);
   }
 
   /** Gives a seat to {@code member}, which has been started before. */
@@ -82,6 +82,10 @@ public final class Scheduler {
     ReplicaProcess process = cluster.startProcess(member, volume, address);
     adopt(process);
     return process;
+  }
+
+  public ReplicaProcess startInOtherGroup(SimulatedVolume volume) {
+    return cluster.startProcess(Member.OF_OTHER_GROUP, volume, drawFreeAddress());
   }
 
   /** Makes {@code process} its member's latest process. */

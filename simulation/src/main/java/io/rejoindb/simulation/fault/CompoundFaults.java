@@ -48,8 +48,10 @@ final class CompoundFaults {
   /**
    * Copies some volumes and lets the group go on without some other members. Then cuts the power,
    * and starts the copies with the members that were left out.
+   *
+   * @param swapsVolumes whether the rest of the quorum starts on wrong volumes, instead of late
    */
-  void rollBackBareQuorum(Member first) {
+  void rollBackBareQuorum(Member first, boolean swapsVolumes) {
     Map<Member, SimulatedVolume> copies = copyVolumes(first);
     List<Member> leftOut = drawMinority(copies.keySet().stream().toList());
     long duration = drawPhaseDuration();
@@ -59,11 +61,14 @@ final class CompoundFaults {
       networkFaults.separateProcesses(listProcesses(leftOut), duration + WRITE_TIME);
     }
     context.scheduleFault(duration, this::submitWrites);
-    context.scheduleFault(duration + WRITE_TIME, () -> restartOnCopies(copies, leftOut));
+    context.scheduleFault(
+        duration + WRITE_TIME, () -> restartOnCopies(copies, leftOut, swapsVolumes));
   }
 
-  private void restartOnCopies(Map<Member, SimulatedVolume> copies, List<Member> leftOut) {
+  private void restartOnCopies(
+      Map<Member, SimulatedVolume> copies, List<Member> leftOut, boolean swapsVolumes) {
     networkFaults.healLinks();
+    List<ReplicaProcess> swapped = new ArrayList<>();
     for (Member member : scheduler.listMembers()) {
       SimulatedVolume copy = copies.get(member);
       scheduler.getProcess(member).crash(processFaults.drawCrashCause());
@@ -71,9 +76,28 @@ final class CompoundFaults {
         supervisor.start(member, copy);
       } else if (leftOut.contains(member) || random.drawChance(member.isWitness() ? 0.7 : 0.2)) {
         supervisor.ensureRunning(member);
+      } else if (swapsVolumes
+          && member.equals(scheduler.getProcess(member).getVolume().getOwner())) {
+        swapped.add(scheduler.getProcess(member));
       } else {
         supervisor.suspendRestarts(member, context.drawLongDuration());
       }
+    }
+    if (!swapped.isEmpty()) {
+      rotateVolumes(swapped);
+    }
+  }
+
+  /** Restarts each process on the volume of the next. The cycle may include another group. */
+  private void rotateVolumes(List<ReplicaProcess> processes) {
+    SimulatedVolume volume = processes.getFirst().getVolume();
+    if (processes.size() == 1 || random.nextBoolean()) {
+      supervisor.startInOtherGroup(volume);
+      volume = cluster.createVolumeOfOtherGroup();
+    }
+    for (ReplicaProcess process : processes.reversed()) {
+      supervisor.start(process.getMember(), volume);
+      volume = process.getVolume();
     }
   }
 

@@ -161,6 +161,7 @@ public final class FaultInjector implements Observer {
       case CLONE -> volumeFaults.startClone(member);
       case DUPLICATE_PROCESS -> volumeFaults.startDuplicateProcess(member);
       case SWAP_VOLUMES -> volumeFaults.swapVolumes(member, context.drawMember());
+      case SWAP_WITH_OTHER_GROUP -> volumeFaults.swapWithOtherGroup(member);
       case FOREIGN_VOLUME -> volumeFaults.attachForeignVolume(member, context.drawMember());
       case BIT_FLIP -> volumeFaults.flipBit(target);
       case DECLARE_LOST -> operatorFaults.declareLost(member);
@@ -202,7 +203,8 @@ public final class FaultInjector implements Observer {
       case DROP_ENTRIES ->
           networkFaults.dropEntriesTo(context.drawMembers(), context.drawDuration());
       case DROP_MESSAGE_TYPE -> networkFaults.dropMessageType(context.drawMembers());
-      case ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member);
+      case ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member, false);
+      case SWAP_AND_ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member, true);
       case SPLIT_WITH_CLONES -> compoundFaults.splitWithClones(member);
       case RESHUFFLE -> compoundFaults.reshuffle();
       case TRANSFER_LEADERSHIP ->

@@ -27,7 +27,8 @@ public enum FaultKind {
   CLONE(5),
   /** A replacement starts on an empty or old volume, while the original runs on. */
   DUPLICATE_PROCESS(2),
-  SWAP_VOLUMES(2),
+  SWAP_VOLUMES(3),
+  SWAP_WITH_OTHER_GROUP(3),
   FOREIGN_VOLUME(1),
   BIT_FLIP(2),
   FAILED_FSYNC(1),
@@ -49,6 +50,7 @@ public enum FaultKind {
 
   /** See {@link CompoundFaults}. */
   ROLL_BACK_BARE_QUORUM(12),
+  SWAP_AND_ROLL_BACK_BARE_QUORUM(8),
   SPLIT_WITH_CLONES(8),
   RESHUFFLE(10),
 

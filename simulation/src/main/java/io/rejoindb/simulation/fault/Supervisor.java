@@ -60,7 +60,9 @@ final class Supervisor implements Observer {
 
   @Override
   public void onProcessExited(ReplicaProcess process, ExitCause cause) {
-    context.scheduleUndo(context.drawDuration(), () -> ensureRunning(process.getMember()));
+    if (!process.getMember().isOfOtherGroup()) {
+      context.scheduleUndo(context.drawDuration(), () -> ensureRunning(process.getMember()));
+    }
   }
 
   @Override
@@ -79,6 +81,17 @@ final class Supervisor implements Observer {
     if (process.getMember().equals(process.getVolume().getOwner())) {
       refusedByOwner.add(process.getVolume());
     }
+    scheduleDetachment(process);
+  }
+
+  /** Gives {@code volume} to a member of another group, for some time. */
+  ReplicaProcess startInOtherGroup(SimulatedVolume volume) {
+    ReplicaProcess process = scheduler.startInOtherGroup(volume);
+    scheduleDetachment(process);
+    return process;
+  }
+
+  private void scheduleDetachment(ReplicaProcess process) {
     long delay = context.getRandom().nextLong(100 * MILLISECOND, context.drawLongDuration());
     context.scheduleUndo(delay, () -> process.crash(ExitCause.KILLED));
   }

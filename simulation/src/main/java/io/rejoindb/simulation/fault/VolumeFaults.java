@@ -47,11 +47,11 @@ final class VolumeFaults {
   }
 
   boolean wipe(Member member) {
-    return restartOn(member, cluster::createVolume);
+    return restartDamaged(member, cluster::createVolume);
   }
 
   boolean rollBack(Member member) {
-    return restartOn(member, () -> restoreSnapshot(member));
+    return restartDamaged(member, () -> restoreSnapshot(member));
   }
 
   boolean startClone(Member member) {
@@ -68,19 +68,38 @@ final class VolumeFaults {
     SimulatedVolume secondVolume = scheduler.getProcess(second).getVolume();
     if (!first.equals(firstVolume.getOwner())
         || !second.equals(secondVolume.getOwner())
-        || first.equals(second)
-        || !context.permitsDamage(first, second)) {
+        || first.equals(second)) {
       return false;
     }
-    return restartOn(first, () -> secondVolume) && restartOn(second, () -> firstVolume);
+    restartOn(first, () -> secondVolume);
+    restartOn(second, () -> firstVolume);
+    return true;
+  }
+
+  boolean swapWithOtherGroup(Member member) {
+    SimulatedVolume volume = scheduler.getProcess(member).getVolume();
+    if (!member.equals(volume.getOwner())) {
+      return false;
+    }
+    restartOn(member, cluster::createVolumeOfOtherGroup);
+    ReplicaProcess donor = supervisor.startInOtherGroup(volume);
+    if (random.nextBoolean()) {
+      context.scheduleFault(
+          context.drawDuration(),
+          () -> processFaults.pause(donor, context.drawDuration(), random.nextBoolean()));
+    }
+    return true;
   }
 
   /** Gives {@code member} the volume of {@code other}, or a copy, while {@code other} keeps it. */
   boolean attachForeignVolume(Member member, Member other) {
     SimulatedVolume volume = scheduler.getProcess(other).getVolume();
-    return !member.equals(other)
-        && other.equals(volume.getOwner())
-        && restartOn(member, () -> random.nextBoolean() ? volume : cluster.copyVolume(volume));
+    if (member.equals(other) || !other.equals(volume.getOwner())) {
+      return false;
+    }
+    boolean copied = random.nextBoolean() && context.permitsDamage(other);
+    restartOn(member, () -> copied ? cluster.copyVolume(volume) : volume);
+    return true;
   }
 
   boolean flipBit(ReplicaProcess process) {
@@ -121,10 +140,15 @@ final class VolumeFaults {
     context.scheduleUndo(2 * context.drawDuration(), () -> process.setDiskHung(false));
   }
 
-  private boolean restartOn(Member member, Supplier<SimulatedVolume> volume) {
+  private boolean restartDamaged(Member member, Supplier<SimulatedVolume> volume) {
     if (!context.permitsDamage(member)) {
       return false;
     }
+    restartOn(member, volume);
+    return true;
+  }
+
+  private void restartOn(Member member, Supplier<SimulatedVolume> volume) {
     ReplicaProcess predecessor = scheduler.getProcess(member);
     predecessor.crash(processFaults.drawCrashCause());
     supervisor.start(member, volume.get());
@@ -134,7 +158,6 @@ final class VolumeFaults {
     if (random.drawChance(0.3)) {
       processFaults.cutPower();
     }
-    return true;
   }
 
   /** Starts a replacement, and leaves the predecessor running, paused or cut off. */

@@ -1,12 +1,18 @@
 package io.rejoindb.simulation.host;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.disk.Device;
+import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.network.SimulatedNetwork;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRoot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,6 +69,21 @@ public final class Cluster {
 
   public SimulatedVolume createVolume() {
     return new SimulatedVolume(++volumeCount, new Device(), null);
+  }
+
+  /** Creates a volume with the identity of a member of another group, and no data to offer. */
+  public SimulatedVolume createVolumeOfOtherGroup() {
+    SimulatedVolume volume =
+        new SimulatedVolume(++volumeCount, new Device(), Member.OF_OTHER_GROUP);
+    try {
+      VolumeRoot.open(
+          new SimulatedDisk(volume.getDevice(), environment.random(), () -> {}),
+          new VolumeOwner(VolumeAccess.CLUSTER, new GroupId(1), Member.OF_OTHER_GROUP.name()),
+          settings.storage().log().blockSize());
+    } catch (IOException unexpected) {
+      throw new UncheckedIOException(unexpected);
+    }
+    return volume;
   }
 
   /** Takes an atomic snapshot of {@code volume}, which may be in use. */

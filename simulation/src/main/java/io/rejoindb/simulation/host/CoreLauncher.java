@@ -8,7 +8,6 @@ import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.simulation.kernel.Environment;
-import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.identity.VolumeRefusedException;
 import java.io.IOException;
@@ -56,7 +55,7 @@ final class CoreLauncher {
       }
     } else {
       volume.setLockHolder(process);
-      volume.closeDonors();
+
       cluster.notifyObservers(observer -> observer.onVolumeLocked(process));
       if (!process.isDiskHung() && process.runOnDisk(this::openLockedVolume)) {
         return;
@@ -77,8 +76,7 @@ final class CoreLauncher {
               environment.random());
     } catch (VolumeRefusedException refusal) {
       environment.trace().recordDecision(process, () -> "refuses: " + refusal.getMessage());
-      refuseVolume();
-      startDonor();
+      refuseVolume(readOffer());
       return;
     }
     volume.setOwner(process.getMember());
@@ -88,33 +86,52 @@ final class CoreLauncher {
     startOwnCore(VolumeUse.OWN, access);
   }
 
-  private void refuseVolume() {
+  private @Nullable SimulatedOffer readOffer() throws IOException {
+    try {
+      return new SimulatedOffer(process, cluster.getSettings().storage(), this::onOfferOutdated);
+    } catch (VolumeRefusedException | CorruptDataException unusable) {
+      return null;
+    }
+  }
+
+  private void refuseVolume(@Nullable SimulatedOffer offer) {
     environment.counters().increment(RarePath.VOLUME_REFUSED);
     refused = true;
+    if (offer == null) {
+      releaseLock();
+    } else {
+      process.schedule(process.getVerificationTime(), () -> finishVerification(offer));
+    }
+    if (!process.getMember().isOfOtherGroup()) {
+      startOwnCore(VolumeUse.REFUSED, new VolumeAccess.Refused());
+    }
+  }
+
+  private void finishVerification(SimulatedOffer offer) {
+    boolean verified = process.runOnDisk(offer::verifyVolume);
     releaseLock();
-    startOwnCore(VolumeUse.REFUSED, new VolumeAccess.Refused());
-  }
-
-  /** Offers another member's log, until a process locks the volume. */
-  private void startDonor() throws IOException {
-    DonorVolume offered;
-    try {
-      offered =
-          DonorVolume.open(
-              process.getDisk(), new HashChainStore.Factory(), cluster.getSettings().storage());
-    } catch (VolumeRefusedException | CorruptDataException unusable) {
-      return;
-    }
-    if (offered.getState().history() != null) {
-      environment.counters().increment(RarePath.DONOR_STARTED);
-      VolumeAccess access = new VolumeAccess.Donor(offered);
-      donor = createCore(offered.getOwner().member(), MemberKind.DATA, VolumeUse.DONOR, access);
-      volume.addDonor(this);
-      donor.start();
+    if (verified) {
+      startDonor(offer);
     }
   }
 
-  void closeDonor() {
+  private void startDonor(SimulatedOffer offer) {
+    environment.counters().increment(RarePath.DONOR_STARTED);
+    donor =
+        createCore(
+            offer.getLog().owner().member(),
+            MemberKind.DATA,
+            VolumeUse.DONOR,
+            new VolumeAccess.Donor(offer));
+    donor.start();
+  }
+
+  private void onOfferOutdated() {
+    environment.counters().increment(RarePath.DONOR_OFFER_OUTDATED);
+    closeDonor();
+  }
+
+  private void closeDonor() {
     if (donor != null) {
       donor.close(true);
       donor = null;
@@ -146,7 +163,7 @@ final class CoreLauncher {
         }
         case VOLUME_REFUSED -> {
           closeCores(true);
-          refuseVolume();
+          refuseVolume(null);
         }
       }
     }

@@ -9,6 +9,13 @@ import io.rejoindb.consensus.model.MemberName;
  * @param seatIndex the member's index in every membership, which a replacement inherits
  */
 public record Member(MemberName name, MemberKind kind, int seatIndex) {
+  /** Its own group is not simulated, so its processes appear only as donors. */
+  public static final Member OF_OTHER_GROUP = new Member(new MemberName("Z"), MemberKind.DATA, -1);
+
+  public boolean isOfOtherGroup() {
+    return equals(OF_OTHER_GROUP);
+  }
+
   public boolean isWitness() {
     return kind == MemberKind.WITNESS;
   }

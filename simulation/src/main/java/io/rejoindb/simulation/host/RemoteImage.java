@@ -42,7 +42,7 @@ final class RemoteImage implements ImageSource {
     ImageProvider provider =
         switch (sender.getStorage().getAccess()) {
           case VolumeAccess.Data data -> data.volume();
-          case VolumeAccess.Donor donor -> donor.volume();
+          case VolumeAccess.Donor donor -> donor.offer();
           default -> throw new ImageUnavailableException(sender + " has no log");
         };
     RemoteImage image = new RemoteImage(cluster, receiver, sender);
@@ -95,7 +95,10 @@ final class RemoteImage implements ImageSource {
             .getNetwork()
             .getLinks()
             .canConnect(process.getAddress(), receiver.getProcess().getAddress())) {
-      process.runOnDisk(() -> results.add(request.perform()));
+      process.runOnDisk(() -> {
+        sender.getStorage().getAccess().checkUnchanged();
+        results.add(request.perform());
+      });
     }
     if (results.isEmpty()) {
       throw new ImageUnavailableException(sender + " does not deliver the image");

@@ -7,6 +7,7 @@ import io.rejoindb.simulation.disk.SimulatedCrash;
 import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.disk.SimulatedSyncFailure;
 import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.DiskFullException;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One operating-system process of a member: its clock, its threads and the ways that it ends. */
 public final class ReplicaProcess {
   private static final int MAX_OPERATIONS_BEFORE_CRASH = 5;
+  private static final long MAX_VERIFICATION_TIME = 2 * EventLoop.SECOND;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -33,6 +35,7 @@ public final class ReplicaProcess {
   private final List<Runnable> deferredActions = new ArrayList<>();
   private ExitCause crashCause = ExitCause.KILLED;
   private long clockOffset;
+  private long verificationTime;
   private boolean paused;
   private boolean diskHung;
   private boolean exited;
@@ -47,6 +50,7 @@ public final class ReplicaProcess {
     this.volume = volume;
     this.address = address;
     this.clockOffset = random.nextLong() >> 8;
+    this.verificationTime = random.drawLogUniform(EventLoop.MILLISECOND, MAX_VERIFICATION_TIME);
     this.disk =
         new SimulatedDisk(
             volume.getDevice(),
@@ -82,6 +86,20 @@ public final class ReplicaProcess {
 
   public boolean hasRefusedVolume() {
     return launcher.hasRefusedVolume();
+  }
+
+  /** Returns whether the volume is known to hold the identity of another member. */
+  public boolean hasForeignVolume() {
+    return volume.getOwner() != null && !member.equals(volume.getOwner());
+  }
+
+  /** Sets how long the process takes to verify a foreign volume, in nanoseconds. */
+  public void setVerificationTime(long verificationTime) {
+    this.verificationTime = verificationTime;
+  }
+
+  long getVerificationTime() {
+    return verificationTime;
   }
 
   public boolean isRunning() {

@@ -3,8 +3,6 @@ package io.rejoindb.simulation.host;
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.storage.StorageOptions;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ public final class SimulatedVolume {
 
   private final int number;
   private final Device device;
-  private final List<CoreLauncher> donors = new ArrayList<>();
+
   private @Nullable Member owner;
   private @Nullable ReplicaProcess lockHolder;
   private int revision;
@@ -57,15 +55,6 @@ public final class SimulatedVolume {
     long storeBytes = device.sumStoreBytes();
     device.setStoreCapacity(
         (long) (storeCount * storeBytes) + options.computeReserveBytes(storeBytes));
-  }
-
-  void addDonor(CoreLauncher donor) {
-    donors.add(donor);
-  }
-
-  void closeDonors() {
-    donors.forEach(CoreLauncher::closeDonor);
-    donors.clear();
   }
 
   void endLineage() {

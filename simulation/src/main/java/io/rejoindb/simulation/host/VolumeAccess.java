@@ -4,7 +4,6 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.WitnessVolume;
@@ -48,6 +47,9 @@ sealed interface VolumeAccess {
   default void saveState(DurableState state) throws IOException {
     throw new IllegalStateException("a core saves its state on a volume that is not its own");
   }
+
+  /** Throws if another process has used the volume, which only a donor allows. */
+  default void checkUnchanged() throws IOException {}
 
   default void setDataAside() throws IOException {
     saveState(getState().withoutData());
@@ -97,15 +99,20 @@ sealed interface VolumeAccess {
     }
   }
 
-  record Donor(DonorVolume volume) implements VolumeAccess {
+  record Donor(SimulatedOffer offer) implements VolumeAccess {
     @Override
     public DurableState getState() {
-      return volume.getState();
+      return offer.getLog().state();
     }
 
     @Override
     public LogSummary getLogSummary() {
-      return volume.getLogSummary();
+      return offer.getLog().toSummary();
+    }
+
+    @Override
+    public void checkUnchanged() throws IOException {
+      offer.checkUnchanged();
     }
   }
 

@@ -27,10 +27,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The accounting of the protocol's fault bound.
  *
- * <p>A member is damaged from the moment a process under its name is given anything but its intact
- * volume, or it is declared lost. It is repaired when no process of it runs that was never
- * admitted, or that a recovery replaced without preparing it, and an entry proposed after that has
- * committed with the member as a voter. From then on the voter's volume is the intact one.
+ * <p>P1 counts intact disks, so a member is damaged from the moment something else stands for its
+ * disk: a process under its name opens an empty volume, a copy or a corrupt one, or it is declared
+ * lost. A volume on the wrong member, of any group, stays intact, and damages neither its owner nor
+ * the member that refuses it. A copy on the wrong member stands for the owner's disk while the
+ * owner refuses a volume too, also if the owner's earlier process runs on with the original.
+ *
+ * <p>A member is repaired when no process of it runs that was never admitted, or that a recovery
+ * replaced without preparing it, and an entry proposed after that has committed with the member as
+ * a voter. From then on the voter's volume is the intact one.
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
  * recovery appends its membership while a majority is damaged.
@@ -94,6 +99,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       SeatDamage seat = seats.get(i);
       if (seat.isDamaged()
           || seat.findIntactVolume() == null
+          || seat.hasDonatedCopy()
           || members.stream().anyMatch(member -> member.seatIndex() == seatIndex)) {
         exposedCount++;
       }
@@ -115,12 +121,25 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
 
   @Override
   public void onProcessStarted(ReplicaProcess process) {
-    getSeat(process.getMember()).addUnaccounted(process);
-    onVolumeLocked(process);
+    Member owner = process.getVolume().getOwner();
+    if (owner != null && process.hasForeignVolume()) {
+      if (!owner.isOfOtherGroup()) {
+        getSeat(owner).addDonor(process);
+      }
+      if (!process.getMember().isOfOtherGroup()) {
+        getSeat(process.getMember()).addRefusing(process);
+      }
+    } else {
+      getSeat(process.getMember()).addUnaccounted(process);
+      onVolumeLocked(process);
+    }
   }
 
   @Override
   public void onVolumeLocked(ReplicaProcess process) {
+    if (process.hasForeignVolume()) {
+      return;
+    }
     SeatDamage seat = getSeat(process.getMember());
     if (!seat.recordOpening(process.getVolume())) {
       return;
@@ -136,6 +155,10 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   @Override
   public void onCoreStarted(CoreHost core) {
     ReplicaProcess process = core.getProcess();
+    if (process.hasForeignVolume()) {
+      markDonatedCopies();
+      return;
+    }
     if (core.getIdentity().volumeUse() == VolumeUse.REFUSED) {
       markNewDamage(process.getMember());
     }
@@ -145,7 +168,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
 
   @Override
   public void onProcessExited(ReplicaProcess process, ExitCause cause) {
-    getSeat(process.getMember()).removeUnaccounted(process, lastProposed);
+    seats.forEach(seat -> seat.removeProcess(process, lastProposed));
   }
 
   @Override
@@ -168,6 +191,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
           markNewDamage(declared);
         }
       }
+      case RECOVERY_PREPARE_STARTED -> markDonatedCopies();
       case RECOVERY_MEMBERSHIP_APPENDED -> checkRecovery(core, dataSeatCount);
       case RECOVERY_USED_WITNESS -> checkRecovery(core, seats.size());
       default -> {}
@@ -219,6 +243,14 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
         if (holder != null && seats.get(i).repairAt(history, position, holder)) {
           trace.recordDecision("bound", () -> seat.name() + " is repaired at " + position);
         }
+      }
+    }
+  }
+
+  private void markDonatedCopies() {
+    for (SeatDamage seat : seats) {
+      if (seat.hasDonatedCopy()) {
+        seat.findRefusingMember().ifPresent(this::markNewDamage);
       }
     }
   }

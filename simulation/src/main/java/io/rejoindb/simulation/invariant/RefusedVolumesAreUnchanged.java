@@ -10,7 +10,7 @@ public final class RefusedVolumesAreUnchanged implements Observer {
   @Override
   public void onVolumeModified(ReplicaProcess process) {
     Member owner = process.getVolume().getOwner();
-    if (process.hasRefusedVolume() || (owner != null && !owner.equals(process.getMember()))) {
+    if (process.hasRefusedVolume() || process.hasForeignVolume()) {
       throw Violation.createFor(
           this, process + " modifies " + process.getVolume() + " of " + owner);
     }

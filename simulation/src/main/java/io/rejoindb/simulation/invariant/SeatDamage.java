@@ -3,6 +3,7 @@ package io.rejoindb.simulation.invariant;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.host.SimulatedVolume;
 import io.rejoindb.simulation.host.SimulatedVolume.Lineage;
@@ -10,12 +11,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Whether the member in one seat is damaged, and how far its repair has come. */
 final class SeatDamage {
   /** The running processes that were never admitted, or that a recovery replaced unprepared. */
   private final List<ReplicaProcess> unaccountedProcesses = new ArrayList<>();
+
+  /** The running processes of the member that were given a foreign volume. */
+  private final List<ReplicaProcess> refusingProcesses = new ArrayList<>();
+
+  /** The running processes of other members that were given a volume of this one. */
+  private final List<ReplicaProcess> donorProcesses = new ArrayList<>();
 
   /** What a process can open without damage; null until the member's first process starts. */
   private @Nullable Lineage intactLineage;
@@ -58,6 +66,30 @@ final class SeatDamage {
   void markDamaged(Map<HistoryId, LogPosition> lastProposed) {
     damaged = true;
     repairThresholds = new HashMap<>(lastProposed);
+  }
+
+  void addRefusing(ReplicaProcess process) {
+    refusingProcesses.add(process);
+  }
+
+  void addDonor(ReplicaProcess process) {
+    donorProcesses.add(process);
+  }
+
+  Optional<Member> findRefusingMember() {
+    return refusingProcesses.stream().map(ReplicaProcess::getMember).findFirst();
+  }
+
+  /** Returns whether another member runs on a volume of this one that is not the intact one. */
+  boolean hasDonatedCopy() {
+    return donorProcesses.stream()
+        .anyMatch(donor -> !donor.getVolume().getLineage().equals(intactLineage));
+  }
+
+  void removeProcess(ReplicaProcess process, Map<HistoryId, LogPosition> lastProposed) {
+    refusingProcesses.remove(process);
+    donorProcesses.remove(process);
+    removeUnaccounted(process, lastProposed);
   }
 
   void addUnaccounted(ReplicaProcess process) {

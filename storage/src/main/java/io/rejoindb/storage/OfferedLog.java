@@ -1,0 +1,38 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.identity.Identity;
+import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.storage.identity.VolumeRefusedException;
+import io.rejoindb.storage.log.LogRange;
+import io.rejoindb.storage.log.LogReader;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The identity and the log positions of a data replica's volume, as a donor reports them. Every
+ * process that opens the volume adds a generation, so equal values show that none has in between.
+ */
+public record OfferedLog(VolumeOwner owner, DurableState state, LogRange range) {
+  /**
+   * Reads the identity and the newest log segment, and modifies nothing. The caller holds the lock.
+   *
+   * @throws VolumeRefusedException if it is not a data replica's volume with data
+   */
+  public static OfferedLog read(Disk disk, StorageOptions options) throws IOException {
+    Identity identity = DonorVolume.readIdentity(disk);
+    String logPath = new DataDirectory(disk, identity.getDataDirectory()).getLogPath();
+    return new OfferedLog(
+        identity.owner(),
+        identity.state(),
+        LogReader.openReadOnly(disk, logPath, options.log()).getRange());
+  }
+
+  /** Returns the log for a donor's core, which needs no memberships and applies nothing. */
+  public LogSummary toSummary() {
+    return new LogSummary(
+        range.base(), range.termStarts(), range.lastIndex(), range.base().index(), List.of(), true);
+  }
+}
