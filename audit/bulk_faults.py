@@ -5,10 +5,12 @@ import time
 
 from . import volumes
 from .cluster import wait_until
+from .faults import swap_volumes
 from .load import create_bulk_load
 
 # More than a leader queues, at 6.4 MB each.
 OVERLOAD_CONNECTION_COUNT = 32
+LARGE_VOLUME_BYTE_COUNT = 250_000_000
 MEMBERSHIP_INDEX_PATTERN = "data-*/log/memberships"
 
 
@@ -71,4 +73,26 @@ def corrupt_long_log(injector):
     injector.record_observation("corrupt_index_is_ignored", intact_name, False, is_set_aside)
 
 
-FAULTS = [overload_leader, slow_followers, corrupt_long_log]
+def swap_and_roll_back(injector):
+    """Only two swapped volumes have the last writes, and they take long to verify."""
+    cluster = injector.cluster
+    with create_bulk_load(cluster, injector.history):
+        injector.wait_for_bulk_writes(LARGE_VOLUME_BYTE_COUNT)
+    names = injector.list_leader_first()
+    lagging_names = names[4:] + injector.list_witnesses()
+    snapshots = volumes.take_snapshots(cluster, names[2:4])
+    cluster.signal_members(lagging_names, signal.SIGSTOP)
+    injector.wait_for_write()
+    time.sleep(0.5)
+    cluster.stop_members(names + injector.list_witnesses())
+    cluster.volumes.update(snapshots)
+    # The other group's watermark would refuse a recovery that lacks the writes.
+    other_names = cluster.list_members(group=1)
+    cluster.stop_members(other_names)
+    cluster.start_members(names[2:4] + lagging_names)
+    injector.wait_in_refusal(names[2:])
+    swap_volumes(injector, names[:2], names[:2])
+    cluster.start_members(other_names)
+
+
+FAULTS = [overload_leader, slow_followers, corrupt_long_log, swap_and_roll_back]

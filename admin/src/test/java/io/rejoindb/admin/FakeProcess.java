@@ -89,7 +89,8 @@ public final class FakeProcess {
         planId,
         null,
         List.of(),
-        flags);
+        flags,
+        null);
   }
 
   private static GenerationId createGenerationId() {

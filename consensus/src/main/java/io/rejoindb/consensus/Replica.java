@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -93,6 +94,11 @@ public final class Replica {
 
   public void onMessage(Peer sender, Envelope envelope) {
     router.onMessage(sender, envelope);
+  }
+
+  /** The foreign volume has been verified, or with null, its offer is withdrawn. */
+  public void setVolumeOffer(@Nullable VolumeOffer offer) {
+    context.setOffer(offer);
   }
 
   /** The storage has dropped the entries up to {@code base}. */

@@ -79,7 +79,8 @@ public final class Fixtures {
         planId,
         null,
         List.of(),
-        Set.of());
+        Set.of(),
+        null);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

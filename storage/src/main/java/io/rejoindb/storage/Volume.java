@@ -34,10 +34,10 @@ import org.jspecify.annotations.Nullable;
  * The volume of a data replica: its durable state, log and state store.
  *
  * <p>Every method blocks. The methods fall into four groups that may run concurrently with one
- * another, each on one thread at a time: {@link #saveState} and {@link #appendEntries}; {@link
- * #applyEntries} and {@link #discardStore}; {@link #runMaintenance}; {@link #beginImport}, {@link
- * #abandonImport} and {@link #discardImage}. Reads and exports may run on any thread. {@link
- * #installImage} excludes the first, second and fourth group.
+ * another, each on one thread at a time: {@link #saveState}, {@link #setEntriesAside} and {@link
+ * #appendEntries}; {@link #applyEntries} and {@link #discardStore}; {@link #runMaintenance}; {@link
+ * #beginImport}, {@link #abandonImport} and {@link #discardImage}. Reads and exports may run on any
+ * thread. {@link #installImage} excludes the first, second and fourth group.
  *
  * <p>After a {@link DiskFullException} the call may be repeated. After a {@link
  * CorruptDataException} the host calls {@link #setDataAside}, closes the volume and opens it again.
@@ -139,6 +139,20 @@ public final class Volume implements ImageProvider, Closeable {
   /** See {@link Log#append}. */
   public void appendEntries(List<LogEntry> entries) throws IOException {
     data.log().append(entries);
+  }
+
+  /**
+   * Durably copies the entries from {@code firstIndex} on to a log in a directory of its own. The
+   * call may be repeated.
+   */
+  public void setEntriesAside(LogIndex firstIndex) throws IOException {
+    Log log = data.log();
+    LogPosition last = log.getRange().getPosition(log.getRange().lastIndex());
+    String name =
+        VolumeRoot.SET_ASIDE_PREFIX + "log-" + last.term() + "-" + firstIndex + "-" + last.index();
+    disk.deleteRecursively(name);
+    log.copySuffix(firstIndex, name, nextSaltSeed.incrementAndGet());
+    disk.syncDirectory(Disk.ROOT);
   }
 
   /** See {@link LogReader#readEntries}. */

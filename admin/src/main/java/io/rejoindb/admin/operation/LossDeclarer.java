@@ -51,7 +51,10 @@ public final class LossDeclarer {
     if (seat == null) {
       return new Outcome(name, group, false, "it is not a member of group " + group);
     }
-    if (view.getObservation(name).findCore(group).isPresent()) {
+    if (view.getObservation(name)
+        .findCore(group)
+        .filter(core -> core.report().representsMember())
+        .isPresent()) {
       return new Outcome(name, group, false, "it is running, so it is not lost");
     }
     if (seat.isAbsent() || seat.generation() == null) {
@@ -71,7 +74,8 @@ public final class LossDeclarer {
       RequestResult result = client.send(responder.observation(), view.group(), action);
       if (!result.accepted()) {
         rejections.append("; ").append(responder.name()).append(": ").append(result.detail());
-      } else if (responder.report().kind() == MemberKind.DATA) {
+      } else if (responder.report().kind() == MemberKind.DATA
+          && responder.report().representsMember()) {
         acceptedCount++;
       }
     }

@@ -25,6 +25,7 @@ import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Tenure;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessRecord;
 import java.util.Set;
@@ -66,6 +67,9 @@ public final class StateCodec {
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
     out.writeList(report.flags(), Encoder::writeEnum);
+    if (out.hasFieldsOf(PeerProtocol.V2)) {
+      out.writeNullable(report.offer(), StateCodec::writeOffer);
+    }
   }
 
   public static Report readReport(Decoder in) {
@@ -81,7 +85,17 @@ public final class StateCodec {
         in.readNullable(ValueCodec::readHistoryId),
         in.readNullable(ValueCodec::readName),
         in.readList(StateCodec::readDeclaration),
-        Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))));
+        Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))),
+        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null);
+  }
+
+  private static void writeOffer(Encoder out, VolumeOffer offer) {
+    writeName(out, offer.owner());
+    out.writeBoolean(offer.verified());
+  }
+
+  private static VolumeOffer readOffer(Decoder in) {
+    return new VolumeOffer(readName(in), in.readBoolean());
   }
 
   private static void writeTenure(Encoder out, Tenure tenure) {

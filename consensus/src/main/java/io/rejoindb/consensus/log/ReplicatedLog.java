@@ -120,6 +120,9 @@ public final class ReplicatedLog implements LogView {
         entries.getFirst());
     LogIndex previousIndex = entries.getFirst().index().previous();
     if (getLastIndex().isAfter(previousIndex)) {
+      if (isRecoveryMembership(entries.getFirst())) {
+        setEntriesAside(entries.getFirst().position());
+      }
       truncateAfter(previousIndex);
     }
     for (LogEntry entry : entries) {
@@ -142,6 +145,32 @@ public final class ReplicatedLog implements LogView {
                 durableIndex = advanceIndex(durableIndex, lastIndex);
               }
             }));
+  }
+
+  /** An election starts its term with a data entry, and a recovery with a membership. */
+  private boolean isRecoveryMembership(LogEntry entry) {
+    return entry instanceof MembershipEntry
+        && entry.position().term().isAfter(getPosition(entry.index().previous()).term());
+  }
+
+  /**
+   * A recovery that had seen this log would have kept all of it. Beyond the fault bound, the
+   * entries that it replaces may be the last copy of acknowledged writes.
+   */
+  private void setEntriesAside(LogPosition recoveryPosition) {
+    String detail =
+        "entries "
+            + getPosition(recoveryPosition.index())
+            + " to "
+            + getLastPosition()
+            + " conflict with the recovery at "
+            + recoveryPosition
+            + ", which did not see them; a copy stays in a set-aside-log directory of the volume";
+    context
+        .ports
+        .storage()
+        .setEntriesAside(recoveryPosition.index(), context.writes.trackWrite(() -> {}));
+    context.emitEvent(ReplicaEvent.Kind.LOG_SET_ASIDE, detail);
   }
 
   private void truncateAfter(LogIndex lastIndex) {

@@ -9,7 +9,6 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.ReplicaContext;
 import java.util.List;
 
@@ -73,8 +72,7 @@ public final class MessageRouter {
   private void routeMessage(Peer sender, Envelope envelope) {
     switch (envelope.message()) {
       case Message.Prepare prepare -> {
-        if (context.identity.volumeUse() != VolumeUse.DONOR
-            && (context.getHistory() == null || isOwnHistory(envelope))) {
+        if (context.getHistory() == null || isOwnHistory(envelope)) {
           member.participant.onPrepare(sender, envelope, prepare);
         }
       }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tenure null until the process is admitted
  * @param planId the history id of an installed bootstrap plan
  * @param leader the leader that the process hears from, which may be its own name
+ * @param offer set by a donor and by the refused core beside it; never in peer protocol 1
  */
 public record Report(
     MemberKind kind,
@@ -26,7 +27,8 @@ public record Report(
     @Nullable HistoryId planId,
     @Nullable MemberName leader,
     List<LossDeclaration> declarations,
-    Set<Flag> flags) {
+    Set<Flag> flags,
+    @Nullable VolumeOffer offer) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {
@@ -63,6 +65,11 @@ public record Report(
 
   public boolean has(Flag flag) {
     return flags.contains(flag);
+  }
+
+  /** Returns whether the report shows the member's disk. Without one, the member is silent. */
+  public boolean representsMember() {
+    return volumeUse == VolumeUse.OWN && !has(Flag.STALLED);
   }
 
   public boolean hasHistory(History expected) {

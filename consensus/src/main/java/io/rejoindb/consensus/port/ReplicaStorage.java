@@ -16,6 +16,20 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicaStorage {
   void saveState(DurableState state, Runnable onDurable);
 
+  /**
+   * For a donor: locks the volume, rereads its identity and log end, and calls back if they are as
+   * offered. Otherwise the host withdraws the offer and stops the core.
+   */
+  default void confirmOffer(Runnable onConfirmed) {
+    throw new IllegalStateException("confirmOffer was called by a core that is no donor");
+  }
+
+  /**
+   * Copies the entries from {@code firstIndex} on to a directory that is never deleted, in order
+   * with the appends.
+   */
+  void setEntriesAside(LogIndex firstIndex, Runnable onDurable);
+
   /** Appends consecutive entries, first removing any at or after the first one's index. */
   void appendEntries(List<LogEntry> entries, Runnable onDurable);
 

@@ -78,6 +78,10 @@ final class Assessor {
   }
 
   private @Nullable RecoveryObstacle findCoordinatorObstacle(Evidence evidence) {
+    RecoveryObstacle verification = RecoveryConditions.findVerificationObstacle(evidence);
+    if (verification != null) {
+      return verification;
+    }
     Optional<PeerTable.PeerReport> better = evidence.findBetterLog();
     if (better.isPresent()) {
       imageFetcher.copyLog(better.get().peer());

@@ -221,6 +221,13 @@ public final class Coordinator {
                 ReplicaEvent.Kind.RECOVERY_USED_DECLARATION,
                 name,
                 "declare-lost stood in for its report"));
+    evidence
+        .listMembers(evidence::isDonated)
+        .forEach(name ->
+            context.emitEvent(
+                ReplicaEvent.Kind.RECOVERY_USED_DONOR,
+                name,
+                "a donor of its volume stood in for its report"));
     membership.seats().stream()
         .filter(Seat::isPlaceholder)
         .forEach(seat ->

@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.PeerTable;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,53 @@ final class Evidence {
     return valid;
   }
 
+  /**
+   * Returns the processes whose promise a recovery needs: the valid ones, and the donors that it
+   * counts. A donor on peer protocol 1 names no offer and cannot promise.
+   */
+  List<PeerTable.PeerReport> listParticipants() {
+    return Stream.concat(
+            valid.stream(),
+            getMembership().seats().stream()
+                .filter(this::isDonated)
+                .flatMap(seat -> listDonors(seat).stream())
+                .filter(donor -> donor.report().offer() != null))
+        .toList();
+  }
+
+  /**
+   * Returns the reports that name a volume of this group, for which no verified offer has arrived.
+   */
+  List<PeerTable.PeerReport> listUnverifiedOffers() {
+    return all.stream()
+        .filter(other -> {
+          VolumeOffer offer = other.report().offer();
+          return offer != null
+              && getMembership().findSeat(offer.owner()) != null
+              && all.stream()
+                  .noneMatch(donor ->
+                      isVerifiedDonor(donor, offer.owner())
+                          && donor.report().address().equals(other.report().address()));
+        })
+        .toList();
+  }
+
+  private List<PeerTable.PeerReport> listDonors(Seat seat) {
+    return all.stream()
+        .filter(other ->
+            isVerifiedDonor(other, seat.name())
+                && !other.report().has(Report.Flag.STALLED)
+                && isMatching(seat, other.report()))
+        .toList();
+  }
+
+  private static boolean isVerifiedDonor(PeerTable.PeerReport other, MemberName owner) {
+    VolumeOffer offer = other.report().offer();
+    return other.report().volumeUse() == VolumeUse.DONOR
+        && other.name().equals(owner)
+        && (offer == null || offer.verified());
+  }
+
   boolean isSuperseded(PeerTable.PeerReport other) {
     Report report = other.report();
     return report.hasHistory(history) && latest.supersedes(other.name(), report.tenure());
@@ -81,10 +130,10 @@ final class Evidence {
     Seat seat = getMembership().findSeat(other.name());
     return seat != null
         && seat.kind() == report.kind()
-        && report.volumeUse() != VolumeUse.DONOR
+        && (report.representsMember()
+            || (report.volumeUse() == VolumeUse.REFUSED && !listDonors(seat).isEmpty()))
         && (report.history() == null || report.hasHistory(history))
         && !report.has(Report.Flag.LEAVING)
-        && !report.has(Report.Flag.STALLED)
         && !isSuperseded(other);
   }
 
@@ -118,6 +167,11 @@ final class Evidence {
 
   boolean isHeard(Seat seat) {
     return findReporter(seat) != null;
+  }
+
+  /** Returns whether {@code seat} is heard only through a donor of its volume. */
+  boolean isDonated(Seat seat) {
+    return isHeard(seat) && !hasUsableVolume(seat);
   }
 
   boolean hasMatchingVolume(Seat seat) {

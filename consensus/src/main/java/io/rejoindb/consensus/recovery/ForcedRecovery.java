@@ -46,7 +46,8 @@ final class ForcedRecovery {
     if (better.isPresent()) {
       return RequestResult.reject(better.get().name() + " has a more up-to-date log");
     }
-    RecoveryObstacle obstacle = findTooFewMembers(evidence);
+    RecoveryObstacle verification = RecoveryConditions.findVerificationObstacle(evidence);
+    RecoveryObstacle obstacle = verification != null ? verification : findTooFewMembers(evidence);
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }

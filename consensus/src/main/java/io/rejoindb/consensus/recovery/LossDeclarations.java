@@ -6,9 +6,7 @@ import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
@@ -26,7 +24,8 @@ public final class LossDeclarations {
   }
 
   public RequestResult declareLost(LossDeclaration declaration) {
-    if (declaration.name().equals(context.getName()) || isHeard(declaration)) {
+    if ((declaration.name().equals(context.getName()) && context.ownsVolume())
+        || isHeard(declaration)) {
       return RequestResult.reject(declaration.name() + " is running");
     }
     if (isObsolete(declaration)) {
@@ -53,10 +52,8 @@ public final class LossDeclarations {
 
   private boolean isHeard(LossDeclaration declaration) {
     return context.peers.listRecentReports().stream()
-        .anyMatch(other ->
-            other.name().equals(declaration.name())
-                && other.report().volumeUse() != VolumeUse.DONOR
-                && !other.report().has(Report.Flag.STALLED));
+        .anyMatch(
+            other -> other.name().equals(declaration.name()) && other.report().representsMember());
   }
 
   private boolean isObsolete(LossDeclaration declaration) {

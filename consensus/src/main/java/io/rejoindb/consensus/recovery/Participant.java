@@ -6,13 +6,17 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a coordinator's Prepare. Data members, witnesses and refused processes answer alike. */
+/**
+ * Answers a coordinator's Prepare. Data members, witnesses, refused processes and donors answer
+ * alike.
+ */
 public final class Participant {
   private record Grant(Peer coordinator, Term term) {}
 
@@ -53,6 +57,10 @@ public final class Participant {
       context.declarations.removeIf(declaration ->
           coordinatorReport == null || !coordinatorReport.declarations().contains(declaration));
       context.promiseTerm(envelope.term(), envelope.generation());
+      if (context.identity.volumeUse() == VolumeUse.DONOR) {
+        // The volume may have gone back to its owner since it was offered.
+        context.ports.storage().confirmOffer(context.writes.trackWrite(() -> {}));
+      }
       context.emitEvent(
           ReplicaEvent.Kind.RECOVERY_PROMISED,
           "term "

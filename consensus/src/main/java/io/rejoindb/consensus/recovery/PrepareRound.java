@@ -14,10 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One Prepare: a promise and a new generation from every process that reported. */
+/** One Prepare: a promise and a new generation from every process whose report counts. */
 final class PrepareRound {
   private final ReplicaContext context;
   private final Evidence evidence;
+  private final List<PeerTable.PeerReport> participants;
   private final long deadline;
   private final Map<Peer, GenerationId> newGenerations = new HashMap<>();
   private long resendTime;
@@ -26,6 +27,7 @@ final class PrepareRound {
   PrepareRound(ReplicaContext context, Evidence evidence, long timeout) {
     this.context = context;
     this.evidence = evidence;
+    this.participants = evidence.listParticipants();
     this.deadline = context.timers.now() + timeout;
     Term highestTerm =
         evidence.getAll().stream().map(other -> other.report().term()).reduce(Term.ZERO, Term::max);
@@ -39,7 +41,7 @@ final class PrepareRound {
             + " under the membership at "
             + evidence.getLatest().position()
             + ", with "
-            + evidence.getValid().stream().map(PeerTable.PeerReport::peer).toList());
+            + participants.stream().map(PeerTable.PeerReport::peer).toList());
   }
 
   Evidence getEvidence() {
@@ -78,7 +80,7 @@ final class PrepareRound {
     if (newGenerations.containsKey(context.getSelf()) && context.timers.isDue(resendTime)) {
       resendTime = context.timers.now() + context.timing.heartbeatInterval();
       context.timers.scheduleReview(resendTime);
-      for (PeerTable.PeerReport other : evidence.getValid()) {
+      for (PeerTable.PeerReport other : participants) {
         if (!other.equals(evidence.getOwn())) {
           context.send(
               other.peer(),
@@ -90,7 +92,7 @@ final class PrepareRound {
   }
 
   private List<PeerTable.PeerReport> listPending() {
-    return evidence.getValid().stream()
+    return participants.stream()
         .filter(other -> !newGenerations.containsKey(other.peer()))
         .toList();
   }

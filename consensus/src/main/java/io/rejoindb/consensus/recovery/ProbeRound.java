@@ -44,7 +44,7 @@ final class ProbeRound {
 
   boolean isComplete(Evidence evidence) {
     return hasWatermarks
-        && evidence.getValid().stream()
+        && evidence.listParticipants().stream()
             .allMatch(other ->
                 other.equals(evidence.getOwn())
                     || context.peers.hasAnswered(other.peer(), probeNumber));

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class RecoveryConditions {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.WAITING_FOR_MEMBERS,
           missing,
-          "no report from "
+          "no report on the volumes of "
               + missing
               + ", which may hold acknowledged writes that no other volume has");
     }
@@ -71,6 +72,23 @@ final class RecoveryConditions {
               + Quorum.getSize(membership));
     }
     return null;
+  }
+
+  /** Returns the wait for a misplaced volume, which may hold the best log, or null. */
+  static @Nullable RecoveryObstacle findVerificationObstacle(Evidence evidence) {
+    return evidence.listUnverifiedOffers().stream()
+        .findFirst()
+        .map(other -> {
+          MemberName owner = Objects.requireNonNull(other.report().offer()).owner();
+          return new RecoveryObstacle(
+              RecoveryObstacle.Kind.IN_PROGRESS,
+              List.of(owner),
+              "waiting for the process at "
+                  + other.report().address()
+                  + " to verify the volume of "
+                  + owner);
+        })
+        .orElse(null);
   }
 
   /** Rule 7: one matching witness voter for each missing member, and a quorum of members heard. */

@@ -28,6 +28,9 @@ final class RecoveryMembership {
     // Seats without a usable process go before usable ones, which then become learners at once.
     evidence.getMembership().seats().stream()
         .filter(this::isDemoted)
+        // A placeholder counts as holding M. A donated volume is intact, and could return to vouch
+        // for K.
+        .filter(seat -> !evidence.isDonated(seat))
         .sorted(
             Comparator.comparing((Seat seat) -> !isRetainableWitness(seat))
                 .thenComparing(evidence::hasUsableVolume)

@@ -70,7 +70,8 @@ public final class Announcer {
         plan == null ? null : plan.historyId(),
         leader == null ? null : leader.name(),
         context.declarations.getAll(),
-        flags);
+        flags,
+        context.findOffer());
   }
 
   /**

@@ -30,6 +30,10 @@ public final class PeerTable {
     long announcementSequence;
     long answeredProbeNumber;
     @Nullable Report report;
+
+    boolean mayRepresentMember() {
+      return report == null || report.representsMember();
+    }
   }
 
   /** How many election timeouts a silent process still counts as reporting. */
@@ -52,15 +56,16 @@ public final class PeerTable {
 
   public void removePeer(Peer peer) {
     Connection removed = connections.remove(peer);
-    if (removed != null) {
+    if (removed != null && removed.mayRepresentMember()) {
       departureTimes.merge(peer.name(), removed.lastHeardTime, Math::max);
     }
   }
 
-  /** Returns when a process of {@code name} was last heard, or 0 if none has been. */
+  /** Returns when a process that represents {@code name} was last heard, or 0 if none has been. */
   public long getLastHeardTime(MemberName name) {
     return connections.entrySet().stream()
-        .filter(entry -> entry.getKey().name().equals(name))
+        .filter(
+            entry -> entry.getKey().name().equals(name) && entry.getValue().mayRepresentMember())
         .mapToLong(entry -> entry.getValue().lastHeardTime)
         .reduce(departureTimes.getOrDefault(name, 0L), Math::max);
   }

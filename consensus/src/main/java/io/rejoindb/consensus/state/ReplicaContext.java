@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.StopReason;
@@ -39,6 +40,7 @@ public final class ReplicaContext {
 
   private final List<Runnable> roleResets = new ArrayList<>();
   private final Set<GenerationId> openedGenerations = new HashSet<>();
+  private @Nullable VolumeOffer offer;
   private boolean stopped;
   private boolean leaving;
   private boolean storageStalled;
@@ -52,6 +54,8 @@ public final class ReplicaContext {
       long hostTime) {
     this.identity = identity;
     this.timing = timing;
+    MemberName offeredOwner = identity.offeredOwner();
+    this.offer = offeredOwner == null ? null : new VolumeOffer(offeredOwner, false);
     this.ports = ports;
     this.timers = new Timers(timing, hostTime);
     this.writes = new WriteTracker(timers, this::isStopped);
@@ -74,6 +78,15 @@ public final class ReplicaContext {
 
   public boolean ownsVolume() {
     return identity.volumeUse() == VolumeUse.OWN;
+  }
+
+  public @Nullable VolumeOffer findOffer() {
+    return offer;
+  }
+
+  public void setOffer(@Nullable VolumeOffer newOffer) {
+    offer = newOffer;
+    timers.requestReview();
   }
 
   public Term getTerm() {

@@ -33,6 +33,8 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     /** This process became a proven voter. */
     PROVEN,
     LOG_TRUNCATED,
+    /** This process keeps a copy of entries that conflict with a recovery which never saw them. */
+    LOG_SET_ASIDE,
     SNAPSHOT_FETCH_STARTED,
     /** This process deletes its outdated store, because a snapshot does not fit beside it. */
     STORE_DISCARDED,
@@ -44,6 +46,7 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     RECOVERY_USED_PLACEHOLDER,
     RECOVERY_USED_WITNESS,
     RECOVERY_USED_DECLARATION,
+    RECOVERY_USED_DONOR,
     LOG_COPY_STARTED,
     LOG_COPY_INSTALLED,
     DECLARED_LOST,

@@ -17,13 +17,17 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeOffer;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +125,68 @@ class RecoveryConditionsTest {
             RecoveryConditions.findWatermarkObstacle(
                 evidence, new Watermark(new HistoryId(new UUID(8, 8)), 1, createPosition(1, 1))))
         .isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // whether the donor has verified the volume (blank for peer protocol 1), missing members,
+    // participants
+    "false,1,4",
+    "true,0,6",
+    ",0,5"
+  })
+  void refusedProcessCountsOnlyWithAVerifiedDonor(
+      @Nullable Boolean verified, int missingCount, int participantCount) {
+    VolumeOffer offer = verified == null ? null : new VolumeOffer(new MemberName("E"), verified);
+
+    Evidence evidence =
+        createEvidence(
+            createMembership("ABCDE", "", ""),
+            "ABCD",
+            "",
+            List.of(
+                createForeignReport("E", VolumeUse.REFUSED, null),
+                createForeignReport("E", VolumeUse.DONOR, offer)));
+
+    assertThat(evidence.listMissingMembers()).hasSize(missingCount);
+    assertThat(evidence.listParticipants()).hasSize(participantCount);
+  }
+
+  @Test
+  void waitsForADonorThatOnlyARefusedProcessHasNamed() {
+    MemberName owner = new MemberName("D");
+
+    Evidence evidence =
+        createEvidence(
+            createMembership("ABCDE", "", ""),
+            "ABC",
+            "D",
+            List.of(createForeignReport("E", VolumeUse.REFUSED, new VolumeOffer(owner, true))));
+
+    assertThat(RecoveryConditions.findVerificationObstacle(evidence).members())
+        .containsExactly(owner);
+  }
+
+  private static PeerTable.PeerReport createForeignReport(
+      String name, VolumeUse use, @Nullable VolumeOffer offer) {
+    Report volume =
+        use == VolumeUse.DONOR ? createIntactReport(name, LAST_POSITION) : createEmptyReport(name);
+    return attachPeer(
+        name,
+        new Report(
+            volume.kind(),
+            use,
+            volume.address(),
+            volume.history(),
+            volume.generations(),
+            volume.term(),
+            volume.lastPosition(),
+            null,
+            null,
+            null,
+            List.of(),
+            Set.of(),
+            offer));
   }
 
   private static String abbreviateSeat(Seat seat) {

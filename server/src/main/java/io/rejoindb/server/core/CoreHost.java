@@ -17,10 +17,12 @@ import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.EventLog;
 import io.rejoindb.server.transport.ProcessInfo;
+import io.rejoindb.storage.OfferedLog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the cores of a process, and gives other threads access to them. Thread-safe. */
 public final class CoreHost {
@@ -72,20 +75,49 @@ public final class CoreHost {
 
   /** Returns a core, not yet started, for this member's own volume. */
   public Core createCore(GroupId group, MemberKind kind, CoreObserver observer) {
-    return createCore(group, self.name(), kind, VolumeUse.OWN, observer);
+    return createCore(group, self.name(), kind, VolumeUse.OWN, null, observer);
   }
 
-  /** Starts a core that reports a refused volume, so that a recovery need not wait for it. */
-  public void startRefusedCore(GroupId group, MemberKind kind, CoreObserver observer) {
-    createCore(group, self.name(), kind, VolumeUse.REFUSED, observer)
+  /**
+   * Starts a core that reports a refused volume, which is offered if {@code offeredOwner} is set.
+   */
+  public void startRefusedCore(
+      GroupId group, MemberKind kind, @Nullable MemberName offeredOwner, CoreObserver observer) {
+    createCore(group, self.name(), kind, VolumeUse.REFUSED, offeredOwner, observer)
         .start(DurableState.EMPTY, LogSummary.EMPTY, new ReadOnlyStorage());
   }
 
-  /** Starts a core that offers the log of {@code owner}'s volume to its group. */
-  public Core startDonorCore(GroupId group, MemberName owner, DurableState state, LogSummary log) {
-    Core core = createCore(group, owner, MemberKind.DATA, VolumeUse.DONOR, (_, _) -> {});
-    core.start(state, log, new ReadOnlyStorage());
+  /**
+   * Starts a core that offers {@code log} to the group of its owner.
+   *
+   * @param confirmer implements {@code ReplicaStorage.confirmOffer}, and may call back on any
+   *     thread
+   */
+  public Core startDonorCore(OfferedLog log, Consumer<Runnable> confirmer) {
+    MemberName owner = log.owner().member();
+    Core core =
+        createCore(
+            Objects.requireNonNull(log.owner().group()),
+            owner,
+            MemberKind.DATA,
+            VolumeUse.DONOR,
+            owner,
+            (_, _) -> {});
+    core.start(
+        log.state(),
+        log.toSummary(),
+        new ReadOnlyStorage() {
+          @Override
+          public void confirmOffer(Runnable onConfirmed) {
+            confirmer.accept(() -> core.execute(onConfirmed));
+          }
+        });
     return core;
+  }
+
+  /** Runs {@code event} on every core that was started before this call. */
+  public void submitToAllCores(Consumer<Replica> event) {
+    runTask(() -> List.copyOf(runningCores).forEach(core -> core.getDriver().runEvent(event)));
   }
 
   /** Stops every core that was started before this call, and waits for it. */
@@ -169,9 +201,15 @@ public final class CoreHost {
   }
 
   private Core createCore(
-      GroupId group, MemberName name, MemberKind kind, VolumeUse use, CoreObserver observer) {
+      GroupId group,
+      MemberName name,
+      MemberKind kind,
+      VolumeUse use,
+      @Nullable MemberName offeredOwner,
+      CoreObserver observer) {
     Peer peer = new Peer(name, ProcessId.draw(random));
-    return new Core(this, new ReplicaIdentity(group, peer, kind, use, self.address()), observer);
+    return new Core(
+        this, new ReplicaIdentity(group, peer, kind, use, self.address(), offeredOwner), observer);
   }
 
   private <T> CompletableFuture<T> supplyOnEventLoop(Supplier<T> supplier) {

@@ -172,11 +172,6 @@ final class DataMember implements Member {
   }
 
   @Override
-  public void offerLog(RefusedVolume volume, VolumeOwner owner) {
-    volume.offerLog(owner, records.getStoreFactory());
-  }
-
-  @Override
   public void onAddressesChanged() {
     topology.refreshAddresses();
   }

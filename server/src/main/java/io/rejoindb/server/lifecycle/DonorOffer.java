@@ -1,14 +1,18 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.consensus.model.GroupId;
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.VolumeOffer;
+import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.ImageServer;
 import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.ImageProvider;
+import io.rejoindb.storage.OfferedLog;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -18,6 +22,7 @@ import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,36 +33,58 @@ import org.jspecify.annotations.Nullable;
  * while it reads, so that the owner can take the volume back at any other time. Thread-safe.
  */
 final class DonorOffer implements ImageProvider {
-  private final Node node;
-  private final Path directory;
-  private final StateStore.Factory stores;
-  private final ImageServer imageServer = ImageServer.createForDonor(this);
-  private @Nullable Core core;
-  private @Nullable DonorVolume offeredVolume;
-  private boolean withdrawn;
-
-  DonorOffer(Node node, Path directory, StateStore.Factory stores) {
-    this.node = node;
-    this.directory = directory;
-    this.stores = stores;
+  /** Created on first use, so that only a donor loads the store's native library. */
+  private static final class Stores {
+    static final StateStore.Factory FACTORY = RocksStoreFactory.createOffline();
   }
 
-  /** Verifies the volume in the background, which reads all of it, and then starts a donor core. */
-  void start() {
-    Thread.ofPlatform().name("donor").daemon().start(this::openVolume);
+  private final Node node;
+  private final Path directory;
+  private final OfferedLog log;
+  private final ImageServer imageServer = ImageServer.createForDonor(this);
+  private @Nullable Core core;
+  private boolean withdrawn;
+  private boolean outdated;
+
+  /** The lock, which a verification, confirmations and transfers share while they overlap. */
+  private @Nullable LocalDisk lockedDisk;
+
+  private int readerCount;
+
+  /** Reads the volume's identity and the end of its log. */
+  DonorOffer(Node node, Path directory) throws IOException {
+    this.node = node;
+    this.directory = directory;
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      this.log = OfferedLog.read(disk, StorageOptions.DEFAULT);
+    }
+  }
+
+  VolumeOwner getOwner() {
+    return log.owner();
+  }
+
+  /** Starts a donor core, and verifies the volume in the background, which reads all of it. */
+  synchronized void start() {
+    node.getConnector().accept(Purpose.IMAGE, imageServer::accept);
+    core =
+        node.getCoreHost()
+            .startDonorCore(
+                log,
+                onConfirmed -> node.getBlockingExecutor().execute(() -> confirmOffer(onConfirmed)));
+    Thread.ofPlatform().name("donor").daemon().start(this::verifyVolume);
   }
 
   /** Stops the donor core, so that no recovery waits for a log that cannot be copied. */
   synchronized void withdraw() {
+    announceOffer(null);
     withdrawn = true;
-    if (core != null) {
-      core.stop();
-    }
+    requireNonNull(core).stop();
   }
 
-  /** Returns whether the offer was withdrawn after it had been made. */
+  /** Returns whether the offer was withdrawn for a cause that a new offer may not have. */
   synchronized boolean isOutdated() {
-    return withdrawn && core != null;
+    return outdated;
   }
 
   /** Withdraws the offer, and waits until all transfers have released the lock. */
@@ -68,59 +95,93 @@ final class DonorOffer implements ImageProvider {
 
   @Override
   public ImageSource exportImage(boolean includeLog) throws IOException {
-    LocalDisk disk;
+    LocalDisk disk = lockUnchangedVolume();
     try {
-      disk = LocalDisk.lock(directory);
-    } catch (IOException unavailable) {
-      throw new ImageUnavailableException(Supervisor.describeFailure(unavailable));
-    }
-    try {
-      DonorVolume volume = DonorVolume.open(disk, stores, StorageOptions.DEFAULT);
-      if (!isOffered(volume)) {
-        throw new ImageUnavailableException("the volume has changed since its log was offered");
-      }
-      return new LockedImage(volume.exportImage(includeLog), disk);
+      return new LockedImage(openVolume(disk).exportImage(includeLog), this::releaseLock);
     } catch (IOException | RuntimeException failure) {
-      disk.close();
-      withdraw();
+      releaseLock();
+      withdrawAsOutdated();
       throw failure;
     }
   }
 
-  private void openVolume() {
-    try (LocalDisk disk = LocalDisk.lock(directory)) {
-      startCore(DonorVolume.open(disk, stores, StorageOptions.DEFAULT));
-    } catch (IOException failure) {
+  private void verifyVolume() {
+    try {
+      LocalDisk disk = lockUnchangedVolume();
+      try (Closeable _ = this::releaseLock) {
+        openVolume(disk);
+      }
+      announceOffer(new VolumeOffer(getOwner().member(), true));
+      node.logEvent(
+          LifecycleEvent.LOG_OFFERED,
+          "offering the log of %s, up to %s, to group %s"
+              .formatted(getOwner().member(), log.toSummary().lastPosition(), getOwner().group()));
+    } catch (IOException | RuntimeException | LinkageError failure) {
+      withdraw();
       node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
     }
   }
 
-  private synchronized void startCore(DonorVolume volume) {
-    VolumeOwner owner = volume.getOwner();
-    GroupId group = owner.group();
-    if (withdrawn || group == null || !owner.cluster().equals(node.getConfig().getClusterId())) {
-      return;
+  private void confirmOffer(Runnable onConfirmed) {
+    try {
+      lockUnchangedVolume();
+      releaseLock();
+      onConfirmed.run();
+    } catch (ImageUnavailableException failure) {
+      node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, String.valueOf(failure.getMessage()));
     }
-    offeredVolume = volume;
-    node.getConnector().accept(Purpose.IMAGE, imageServer::accept);
-    core =
-        node.getCoreHost()
-            .startDonorCore(group, owner.member(), volume.getState(), volume.getLogSummary());
-    node.logEvent(
-        LifecycleEvent.LOG_OFFERED,
-        "offering the log of %s, up to %s, to group %s"
-            .formatted(owner.member(), volume.getLogSummary().lastPosition(), group));
   }
 
-  private synchronized boolean isOffered(DonorVolume volume) {
-    return offeredVolume != null
-        && offeredVolume.getOwner().equals(volume.getOwner())
-        && offeredVolume.getState().equals(volume.getState())
-        && offeredVolume.getLogSummary().equals(volume.getLogSummary());
+  private static DonorVolume openVolume(LocalDisk disk) throws IOException {
+    return DonorVolume.open(disk, Stores.FACTORY, StorageOptions.DEFAULT);
+  }
+
+  /** Takes the lock if the volume is as it was offered. Otherwise it withdraws the offer. */
+  private LocalDisk lockUnchangedVolume() throws ImageUnavailableException {
+    LocalDisk disk = null;
+    try {
+      disk = acquireLock();
+      if (!log.equals(OfferedLog.read(disk, StorageOptions.DEFAULT))) {
+        throw new IOException("the volume has changed since its log was offered");
+      }
+      return disk;
+    } catch (IOException | RuntimeException failure) {
+      if (disk != null) {
+        releaseLock();
+      }
+      withdrawAsOutdated();
+      throw new ImageUnavailableException(Supervisor.describeFailure(failure));
+    }
+  }
+
+  private synchronized LocalDisk acquireLock() throws IOException {
+    if (lockedDisk == null) {
+      lockedDisk = LocalDisk.lock(directory);
+    }
+    readerCount++;
+    return lockedDisk;
+  }
+
+  private synchronized void releaseLock() {
+    if (--readerCount == 0) {
+      requireNonNull(lockedDisk).close();
+      lockedDisk = null;
+    }
+  }
+
+  private synchronized void withdrawAsOutdated() {
+    outdated |= !withdrawn;
+    withdraw();
+  }
+
+  private synchronized void announceOffer(@Nullable VolumeOffer offer) {
+    if (!withdrawn) {
+      node.getCoreHost().submitToAllCores(replica -> replica.setVolumeOffer(offer));
+    }
   }
 
   /** An image that releases the volume's lock when it is closed. */
-  private record LockedImage(ImageSource image, LocalDisk disk) implements ImageSource {
+  private record LockedImage(ImageSource image, Closeable lock) implements ImageSource {
     @Override
     public ImageManifest getManifest() {
       return image.getManifest();
@@ -143,7 +204,7 @@ final class DonorOffer implements ImageProvider {
 
     @Override
     public void close() throws IOException {
-      try (disk) {
+      try (lock) {
         image.close();
       }
     }

@@ -2,7 +2,6 @@ package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.server.http.MetricSources;
 import io.rejoindb.storage.disk.LocalDisk;
-import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,9 +28,6 @@ interface Member extends MetricSources {
 
   /** Called once, when the required ports have been bound. */
   default void onPortsBound() {}
-
-  /** Offers the log of a refused volume to {@code owner}'s group, if this member can read it. */
-  default void offerLog(RefusedVolume volume, VolumeOwner owner) {}
 
   default void onAddressesChanged() {}
 

@@ -2,8 +2,9 @@ package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.ExitCode;
-import io.rejoindb.storage.StateStore;
+import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.disk.VolumeLockedException;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,31 +22,51 @@ final class RefusedVolume implements AutoCloseable {
   private final Path directory;
   private final Optional<DirectoryVersion> refusedVersion;
   private Optional<DirectoryVersion> latestVersion;
-  private @Nullable DonorOffer offer;
+  private final @Nullable DonorOffer offer;
 
-  /** Starts the cores. The caller has released the volume's lock. */
-  RefusedVolume(Node node, Path directory) {
+  /** Set if the volume was locked or replaced between its refusal and its offer. */
+  private boolean offerInterrupted;
+
+  /**
+   * Starts the cores. The caller has released the volume's lock.
+   *
+   * @param owner whose volume it is, if it is known to be another member's
+   */
+  RefusedVolume(Node node, Path directory, @Nullable VolumeOwner owner) {
     this.node = node;
     this.directory = directory;
     this.refusedVersion = readVersion(directory);
     this.latestVersion = refusedVersion;
+    this.offer = owner != null && isDataMemberOfCluster(owner) ? createOffer(owner) : null;
     for (GroupId group : node.getGroups()) {
       node.getCoreHost()
           .startRefusedCore(
               group,
               node.getOptions().kind(),
+              offer == null ? null : offer.getOwner().member(),
               (_, detail) -> node.getSignals().raiseExit(ExitCode.SUPERSEDED, detail));
+    }
+    if (offer != null) {
+      offer.start();
     }
   }
 
-  /** Offers the volume's log if {@code owner} is another data member of this cluster. */
-  void offerLog(VolumeOwner owner, StateStore.Factory stores) {
-    if (owner.cluster().equals(node.getConfig().getClusterId())
-        && owner.group() != null
-        && owner.group().value() < node.getConfig().getLayout().groupCount()) {
-      offer = new DonorOffer(node, directory, stores);
-      offer.start();
+  private @Nullable DonorOffer createOffer(VolumeOwner owner) {
+    try {
+      DonorOffer created = new DonorOffer(node, directory);
+      offerInterrupted = !created.getOwner().equals(owner);
+      return offerInterrupted ? null : created;
+    } catch (IOException failure) {
+      offerInterrupted = failure instanceof VolumeLockedException;
+      node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
+      return null;
     }
+  }
+
+  private boolean isDataMemberOfCluster(VolumeOwner owner) {
+    return owner.cluster().equals(node.getConfig().getClusterId())
+        && owner.group() != null
+        && owner.group().value() < node.getConfig().getLayout().groupCount();
   }
 
   /**
@@ -55,7 +76,9 @@ final class RefusedVolume implements AutoCloseable {
   boolean checkReplaced() {
     Optional<DirectoryVersion> previousVersion = latestVersion;
     latestVersion = readVersion(directory);
-    if (latestVersion.equals(refusedVersion) && (offer == null || !offer.isOutdated())) {
+    if (latestVersion.equals(refusedVersion)
+        && !offerInterrupted
+        && (offer == null || !offer.isOutdated())) {
       return false;
     }
     if (offer != null) {

@@ -166,10 +166,7 @@ final class Supervisor {
 
   private void runRefused(String reason, @Nullable VolumeOwner owner) throws InterruptedException {
     node.setState(Phase.REFUSED, LifecycleEvent.VOLUME_REFUSED, reason);
-    try (RefusedVolume volume = new RefusedVolume(node, directory)) {
-      if (owner != null) {
-        member.offerLog(volume, owner);
-      }
+    try (RefusedVolume volume = new RefusedVolume(node, directory, owner)) {
       Signal signal;
       do {
         signal = pollSignal();

@@ -111,7 +111,8 @@ final class WitnessMember implements Member {
         case VOLUME_REFUSED -> {
           node.getEventLog().logEvent(group, LifecycleEvent.VOLUME_REFUSED, detail);
           node.getCoreHost()
-              .startRefusedCore(group, MemberKind.WITNESS, (_, cause) -> markSuperseded(cause));
+              .startRefusedCore(
+                  group, MemberKind.WITNESS, null, (_, cause) -> markSuperseded(cause));
         }
       }
     }

@@ -17,6 +17,11 @@ public abstract class NoLogStorage implements ReplicaStorage {
   }
 
   @Override
+  public void setEntriesAside(LogIndex firstIndex, Runnable onDurable) {
+    throw createFailure("setEntriesAside");
+  }
+
+  @Override
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     throw createFailure("readEntries");

@@ -103,6 +103,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public void setEntriesAside(LogIndex firstIndex, Runnable onDurable) {
+    writer.submit(new Task.Action(() -> volume.setEntriesAside(firstIndex), onDurable));
+  }
+
+  @Override
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     reader.execute(() ->

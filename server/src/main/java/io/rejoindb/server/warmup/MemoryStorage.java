@@ -40,6 +40,11 @@ final class MemoryStorage implements ReplicaStorage {
   }
 
   @Override
+  public void setEntriesAside(LogIndex firstIndex, Runnable onDurable) {
+    throw new IllegalStateException("a warm-up group never recovers");
+  }
+
+  @Override
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     List<LogEntry> entries = List.of(log.get(getOffset(firstIndex)));

@@ -201,7 +201,8 @@ final class GossipCluster implements AutoCloseable {
               null,
               name,
               List.of(),
-              Set.of());
+              Set.of(),
+              null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report, membership, position, position.index(), true, null, List.of(), null);

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.operation.ClusterInitializer;
 import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.operation.LossDeclarer;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
@@ -135,6 +136,42 @@ class ServerProcessTest {
     rolledBack.forEach(name -> cluster.start(name, directory.resolve("copy-" + name), null));
 
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void witnessDonatesAVolumeOnlyWhileItCanLockIt() throws Exception {
+    createCluster(1, 5, 1).initialize();
+    assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.abortAll();
+    Run donor = cluster.start("t-witness-0", cluster.getVolume("t-0-0"), null);
+    donor.awaitEvent(LifecycleEvent.LOG_OFFERED);
+
+    try (LocalDisk _ = LocalDisk.lock(cluster.getVolume("t-0-0"))) {
+      cluster.start("t-0-0", cluster.getVolume("t-witness-0"), null);
+      List.of("t-0-1", "t-0-2", "t-0-3", "t-0-4").forEach(cluster::start);
+
+      assertThat(donor.awaitEvent(LifecycleEvent.LOG_NOT_OFFERED)).contains("is locked");
+      cluster.awaitGroup(group -> group.waitingFor().equals(List.of(new MemberName("t-0-0"))));
+    }
+    assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  @Test
+  void acceptsDeclareLostForAMemberOnARefusedVolume() throws Exception {
+    createCluster(1, 3, 0).initialize();
+    cluster.abortAll();
+    List<MemberName> refusing = List.of(new MemberName("t-0-0"));
+    replaceByEmptyDirectory(cluster.getVolume("t-0-0"));
+    Files.writeString(cluster.getVolume("t-0-0").resolve("notes.txt"), "not a volume");
+    cluster.startAll();
+    cluster.getRun("t-0-0").awaitEvent(LifecycleEvent.VOLUME_REFUSED);
+    cluster.awaitGroup(group -> group.waitingFor().equals(refusing));
+
+    assertThat(new LossDeclarer(cluster.getAdmin()).declareLost(refusing))
+        .allMatch(LossDeclarer.Outcome::succeeded);
+
+    assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.simulation.kernel.Environment;
@@ -24,6 +25,7 @@ final class CoreLauncher {
   private final SimulatedVolume volume;
   private @Nullable CoreHost core;
   private @Nullable CoreHost donor;
+  private @Nullable MemberName offeredOwner;
   private boolean refused;
   private boolean waitedForLock;
 
@@ -97,22 +99,27 @@ final class CoreLauncher {
   private void refuseVolume(@Nullable SimulatedOffer offer) {
     environment.counters().increment(RarePath.VOLUME_REFUSED);
     refused = true;
+    offeredOwner = offer == null ? null : offer.getLog().owner().member();
+    if (!process.getMember().isOfOtherGroup()) {
+      startOwnCore(VolumeUse.REFUSED, new VolumeAccess.Refused());
+    }
     if (offer == null) {
       releaseLock();
     } else {
+      startDonor(offer);
       process.schedule(process.getVerificationTime(), () -> finishVerification(offer));
-    }
-    if (!process.getMember().isOfOtherGroup()) {
-      startOwnCore(VolumeUse.REFUSED, new VolumeAccess.Refused());
     }
   }
 
   private void finishVerification(SimulatedOffer offer) {
-    boolean verified = process.runOnDisk(offer::verifyVolume);
-    releaseLock();
-    if (verified) {
-      startDonor(offer);
+    if (donor != null && process.runOnDisk(offer::verifyVolume)) {
+      announceOffer(new VolumeOffer(offer.getLog().owner().member(), true));
     }
+    releaseLock();
+  }
+
+  private void announceOffer(@Nullable VolumeOffer offer) {
+    listCores().forEach(host -> host.deliver(replica -> replica.setVolumeOffer(offer)));
   }
 
   private void startDonor(SimulatedOffer offer) {
@@ -135,6 +142,7 @@ final class CoreLauncher {
     if (donor != null) {
       donor.close(true);
       donor = null;
+      announceOffer(null);
     }
   }
 
@@ -147,7 +155,8 @@ final class CoreLauncher {
       MemberName name, MemberKind kind, VolumeUse use, VolumeAccess access) {
     Peer self = new Peer(name, ProcessId.draw(environment.random()));
     ReplicaIdentity identity =
-        new ReplicaIdentity(VolumeAccess.GROUP, self, kind, use, process.getAddress());
+        new ReplicaIdentity(
+            VolumeAccess.GROUP, self, kind, use, process.getAddress(), offeredOwner);
     return new CoreHost(cluster, process, identity, access);
   }
 

@@ -129,6 +129,22 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   @Override
+  public void confirmOffer(Runnable onConfirmed) {
+    writes.submit(() -> {
+      access.checkUnchanged();
+      core.deliver(_ -> onConfirmed.run());
+    });
+  }
+
+  @Override
+  public void setEntriesAside(LogIndex firstIndex, Runnable onDurable) {
+    writes.submit(() -> {
+      getVolume().setEntriesAside(firstIndex);
+      core.deliver(_ -> onDurable.run());
+    });
+  }
+
+  @Override
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     int limit = cluster.getEnvironment().random().nextBoolean() ? maxByteCount : 1_024;

@@ -37,7 +37,7 @@ final class HeldDeclarations implements Observer {
   public void onMessageReceived(CoreHost core, Peer sender, Envelope envelope) {
     if (!declarations.isEmpty()
         && envelope.message() instanceof Message.Announcement announcement
-        && announcement.report().volumeUse() != VolumeUse.DONOR
+        && announcement.report().volumeUse() == VolumeUse.OWN
         && !announcement.report().has(Report.Flag.STALLED)) {
       declarations.remove(new Declaration(core.getIdentity().self(), sender.name()));
     }

@@ -32,6 +32,16 @@ public enum Scenario {
   ROLL_BACK_TWO_BESIDE_DISCARDED_STORE(5, 0, SmallDiskScenarios::rollBackTwoBesideDiscardedStore),
   ROLL_BACK_THREE_BESIDE_DISCARDED_STORES(
       5, 0, SmallDiskScenarios::rollBackThreeBesideDiscardedStores),
+  SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO(5, 1, DonorScenarios::swapTwoHoldersAndRollBackTwo),
+  SWAP_HOLDER_WITH_OTHER_GROUP(5, 0, DonorScenarios::swapHolderWithOtherGroup),
+  RESUME_DONOR_WITH_OUTDATED_OFFER(5, 0, DonorScenarios::resumeDonorWithOutdatedOffer),
+  START_EMPTY_BESIDE_VERIFYING_DONOR(3, 0, DonorScenarios::startEmptyBesideVerifyingDonor),
+  PAUSE_VERIFYING_DONOR(5, 1, DonorScenarios::pauseVerifyingDonor),
+  DECLARE_REFUSING_MEMBER_LOST(3, 0, DonorScenarios::declareRefusingMemberLost),
+  DONATE_VOTER_BESIDE_ABSENT_MEMBER(3, 0, DonorScenarios::donateVoterBesideAbsentMember),
+  /** The only one that ends as {@code BEYOND_FAULT_BOUND}. */
+  SWAP_COPIES_OF_RUNNING_MEMBERS(5, 0, DonorScenarios::swapCopiesOfRunningMembers),
+  RETURN_WITH_UNSEEN_ENTRIES(5, 1, DonorScenarios::returnWithUnseenEntries),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
   RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),

@@ -88,16 +88,38 @@ public final class Script {
   }
 
   Map<Member, SimulatedVolume> copyVolumes(String names) {
-    Map<Member, SimulatedVolume> copies = new LinkedHashMap<>();
-    for (ReplicaProcess process : listProcesses(names)) {
-      copies.put(process.getMember(), group.cluster().copyVolume(process.getVolume()));
-    }
+    Map<Member, SimulatedVolume> copies = getVolumes(names);
+    copies.replaceAll((_, volume) -> group.cluster().copyVolume(volume));
     return copies;
   }
 
   /** Starts each member on its copy. A process of it that still runs becomes a zombie. */
   void startOn(Map<Member, SimulatedVolume> copies) {
     copies.forEach(this::start);
+  }
+
+  /** Returns the volumes of the members' latest processes. */
+  Map<Member, SimulatedVolume> getVolumes(String names) {
+    Map<Member, SimulatedVolume> volumes = new LinkedHashMap<>();
+    listProcesses(names).forEach(process -> volumes.put(process.getMember(), process.getVolume()));
+    return volumes;
+  }
+
+  /** Starts each of two members on the volume of the other. */
+  void startSwapped(Map<Member, SimulatedVolume> volumes) {
+    List<Member> members = List.copyOf(volumes.keySet());
+    volumes.forEach((owner, volume) -> start(members.get(1 - members.indexOf(owner)), volume));
+  }
+
+  void startOnVolumeOfOtherGroup(String names) {
+    listMembers(names).forEach(member -> start(member, group.cluster().createVolumeOfOtherGroup()));
+  }
+
+  /** Starts a member of another group on the first of {@code volumes}. */
+  ReplicaProcess startDonor(Map<Member, SimulatedVolume> volumes, long verificationTime) {
+    ReplicaProcess donor = group.scheduler().startInOtherGroup(volumes.values().iterator().next());
+    donor.setVerificationTime(verificationTime);
+    return donor;
   }
 
   void setDisksHung(String names, boolean hung) {

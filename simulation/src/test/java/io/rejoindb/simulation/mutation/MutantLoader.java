@@ -3,6 +3,7 @@ package io.rejoindb.simulation.mutation;
 import static java.util.stream.Collectors.joining;
 
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.simulation.invariant.FaultBound;
 import io.rejoindb.storage.Volume;
 import java.io.File;
 import java.io.IOException;
@@ -56,7 +57,7 @@ final class MutantLoader extends ClassLoader {
       units.add(SimpleJavaFileObject.forSource(uri, source));
     });
     String classPath =
-        Stream.of(Replica.class, Volume.class, Nullable.class, Logger.class)
+        Stream.of(Replica.class, Volume.class, FaultBound.class, Nullable.class, Logger.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
             .map(location -> Path.of(URI.create(location.toString())).toString())
             .collect(joining(File.pathSeparator));

@@ -58,6 +58,47 @@ enum Mutation {
           "consensus.recovery.Evidence",
           "&& latest.supersedes(",
           "&& false && latest.supersedes(")),
+  REFUSED_PROCESS_COUNTS_WITHOUT_DONOR(
+      Scenario.SWAP_HOLDER_WITH_OTHER_GROUP,
+      new Patch("consensus.recovery.Evidence", "&& !listDonors(seat).isEmpty()", "")),
+
+  RECOVERY_IGNORES_VERIFYING_DONOR(
+      Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR,
+      new Patch("consensus.recovery.Assessor", "if (verification != null)", "if (false)"),
+      new Patch(
+          "consensus.recovery.Evidence",
+          "all.addAll(others);",
+          "others.stream().filter(other -> other.report().volumeUse() != VolumeUse.DONOR"
+              + " || isVerifiedDonor(other, other.name())).forEach(all::add);")),
+
+  /** Rule 4 of release 0.1.0. Within one group, either of the two conditions prevents the loss. */
+  RECOVERY_PRECEDES_DONOR_OFFERS(
+      Scenario.SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO,
+      REFUSED_PROCESS_COUNTS_WITHOUT_DONOR.patches.getFirst(),
+      RECOVERY_IGNORES_VERIFYING_DONOR.patches.getFirst(),
+      RECOVERY_IGNORES_VERIFYING_DONOR.patches.getLast()),
+
+  DONOR_PROMISES_WITHOUT_CONFIRMATION(
+      Scenario.RESUME_DONOR_WITH_OUTDATED_OFFER,
+      new Patch(
+          "consensus.recovery.Participant",
+          "context.identity.volumeUse() == VolumeUse.DONOR",
+          "false")),
+
+  DONATED_SEAT_BECOMES_PLACEHOLDER(
+      Scenario.DONATE_VOTER_BESIDE_ABSENT_MEMBER,
+      new Patch(
+          "consensus.recovery.RecoveryMembership",
+          ".filter(seat -> !evidence.isDonated(seat))",
+          "")),
+
+  /**
+   * Weakens the bound, not the code, to show that the guarantee cannot be extended to this case.
+   */
+  BOUND_IGNORES_DONATED_COPIES(
+      Scenario.SWAP_COPIES_OF_RUNNING_MEMBERS,
+      new Patch("simulation.invariant.FaultBound", "if (seat.hasDonatedCopy())", "if (false)")),
+
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
       new Patch("consensus.rejoin.AdmissionState", ".filter(context::hasOpened)", "")),

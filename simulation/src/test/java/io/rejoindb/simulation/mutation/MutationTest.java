@@ -3,6 +3,7 @@ package io.rejoindb.simulation.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.simulation.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,7 @@ class MutationTest {
   @CsvSource({
     "RECOVERY_HEARS_ALL_BUT_ONE, AcknowledgedWritesSurvive",
     "WITNESS_POSITION_IGNORED, AcknowledgedWritesSurvive",
+    "RECOVERY_PRECEDES_DONOR_OFFERS, AcknowledgedWritesSurvive",
     "ACKNOWLEDGEMENT_PRECEDES_FSYNC, PromisesAreDurable",
     "RESTART_KEEPS_GENERATION, OnlyProvenReplicasCount",
     "VOTER_BECOMES_ABSENT_AT_ONCE, MembershipMovesOneStep",
@@ -60,6 +62,8 @@ class MutationTest {
     "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
+    "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
+    "DECLARE_REFUSING_MEMBER_LOST, consensus.recovery.LossDeclarations, other.report().representsMember(), true",
   })
   void groupStaysDownWithoutRefinement(
       String scenario, String className, String original, String replacement) throws Exception {
@@ -72,6 +76,16 @@ class MutationTest {
                 .mapToObj(seed -> runner.apply(scenario, seed))
                 .anyMatch("Script"::equals))
         .isTrue();
+  }
+
+  @Test
+  void deletionOfUnseenEntriesIsDetected() throws Exception {
+    Patch deletion =
+        new Patch(
+            "consensus.log.ReplicatedLog", "isRecoveryMembership(entries.getFirst())", "false");
+    var runner = MutantLoader.loadRunner(List.of(deletion), classDirectory);
+
+    assertThat(runner.apply(Scenario.RETURN_WITH_UNSEEN_ENTRIES.name(), 0L)).isEqualTo("Script");
   }
 
   @Test

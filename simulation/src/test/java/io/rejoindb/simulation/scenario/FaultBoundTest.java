@@ -50,6 +50,29 @@ class FaultBoundTest {
   }
 
   @Test
+  void intactVolumesOnWrongMembersAreNotDamage() {
+    script.cutPower("ABCDE");
+    script.startSwapped(script.getVolumes("AB"));
+    script.startDonor(script.getVolumes("C"), EventLoop.MILLISECOND);
+    script.startOnVolumeOfOtherGroup("C");
+    script.settle();
+
+    assertThat(listDamagedNames()).isEmpty();
+  }
+
+  @Test
+  void copyOnWrongMemberDamagesItsOwnerOnceThatRefusesAVolume() {
+    script.startDonor(script.copyVolumes("E"), EventLoop.MILLISECOND);
+    script.settle();
+    assertThat(listDamagedNames()).isEmpty();
+
+    script.startOnVolumeOfOtherGroup("E");
+    script.settle();
+
+    assertThat(listDamagedNames()).containsExactly("E");
+  }
+
+  @Test
   void rolledBackMemberIsDamagedUntilItVotesAgain() {
     var backup = script.copyVolumes("E");
     script.cutPower("E");

@@ -22,7 +22,11 @@ class ScenarioTest {
       assertThat(result.failure())
           .as("scripts/simulate scenario %s --seed %d", scenario, seed)
           .isNull();
-      assertThat(result.verdict()).isEqualTo(Verdict.CONVERGED);
+      assertThat(result.verdict())
+          .isEqualTo(
+              scenario == Scenario.SWAP_COPIES_OF_RUNNING_MEMBERS
+                  ? Verdict.BEYOND_FAULT_BOUND
+                  : Verdict.CONVERGED);
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** The read side of a log. Reads take no lock, and may race with appends and compaction. */
 public sealed class LogReader permits Log {
-  private static final int SCAN_BYTES = 1 << 20;
+  static final int SCAN_BYTES = 1 << 20;
 
   final Disk disk;
   final String directory;
