@@ -41,6 +41,7 @@ public final class Campaign {
   private final Set<MemberName> refusals = new HashSet<>();
   private long retryTime = Timers.LONG_AGO;
   private int attemptCount;
+  private boolean wasLastLeader;
 
   public Campaign(
       ReplicaContext context,
@@ -60,8 +61,10 @@ public final class Campaign {
     if (context.leaderContact.hasLeader()) {
       cancel();
       attemptCount = 0;
+      wasLastLeader = context.leaderContact.isSelfLeading();
       retryTime = Timers.LONG_AGO;
     } else if (canCampaign()
+        && !mayBeUnableToReceive()
         && context.timers.isDue(
             Math.max(retryTime, context.leaderContact.getLossTime() + getStagger()))) {
       postponeBy(drawRetryDelay());
@@ -78,6 +81,16 @@ public final class Campaign {
     if (preVotes != null && report.leader() == null && !preVotes.contains(sender.name())) {
       context.send(sender, createPreVoteRequest());
     }
+  }
+
+  /**
+   * The pre-votes of a former leader that receives nothing would only postpone the other
+   * candidates.
+   */
+  private boolean mayBeUnableToReceive() {
+    return wasLastLeader
+        && !context.peers.hasHeardAnyPeerSince(
+            context.leaderContact.getLossTime() - context.timing.electionTimeout());
   }
 
   private Message.VoteRequest createPreVoteRequest() {

@@ -70,6 +70,10 @@ public final class PeerTable {
         .reduce(departureTimes.getOrDefault(name, 0L), Math::max);
   }
 
+  public boolean hasHeardAnyPeerSince(long time) {
+    return connections.values().stream().anyMatch(connection -> connection.lastHeardTime > time);
+  }
+
   /** Notes a message from {@code peer}, and returns whether it is connected. */
   public boolean recordContact(Peer peer) {
     Connection connection = connections.get(peer);
