@@ -103,7 +103,10 @@ class MutationTest {
   void writeToForeignVolumeIsDetected() throws Exception {
     assertRandomFaultsBreak(
         List.of(
-            new Patch("storage.identity.VolumeRoot", "if (!found.equals(owner))", "if (false)")),
+            new Patch(
+                "storage.identity.VolumeRoot",
+                "!files.getIdentity().owner().equals(owner)",
+                "false")),
         "RefusedVolumesAreUnchanged");
   }
 
