@@ -1,6 +1,7 @@
 """Real processes of one cluster, controlled through the command line, signals and HTTP probes."""
 
 import itertools
+import re
 import signal
 import subprocess
 import time
@@ -29,6 +30,7 @@ class Cluster:
         self.processes = {}
         self.log_paths = {}
         self._started_processes = []
+        self.misconfigured_processes = set()
         self._config_path = directory / "cluster.toml"
         lines = (directory / "addresses").read_text().splitlines()
         entries = [line.split() for line in lines if line and not line.startswith("#")]
@@ -60,16 +62,23 @@ class Cluster:
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stderr}")
         return result.returncode
 
-    def start_members(self, names):
+    def start_members(self, names, config_path=None):
         for name in names:
             log_path = self.directory / "logs" / f"{name}.{len(self._started_processes):03}.log"
             command = [self.launcher, "witness" if name == WITNESS_NAME else "replica"]
-            command += ["--config", self._config_path, "--name", name]
+            command += ["--config", config_path or self._config_path, "--name", name]
             command += ["--volume", self.volumes[name]]
             with open(log_path, "w") as log:
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
             self.log_paths[name] = log_path
             self._started_processes.append(self.processes[name])
+
+    def write_edited_config(self, line):
+        """Returns a copy of cluster.toml in which `line` replaces the line with the same key."""
+        pattern = f"(?m)^(# )?{line.split()[0]} = .*$"
+        edited_path = self._config_path.with_name("edited.toml")
+        edited_path.write_text(re.sub(pattern, line, self._config_path.read_text()))
+        return edited_path
 
     def signal_members(self, names, signal_number):
         for name in names:
@@ -109,11 +118,12 @@ class Cluster:
     def wait_for_state(self, name, state):
         wait_until(lambda: self.has_metric(name, f'state="{state}"'), f"{name} is {state}")
 
+    def is_ready(self, name):
+        return self.request_http(name, "/probes/ready")[0] == 200
+
     def wait_until_ready(self, names):
         for name in names:
-            wait_until(
-                lambda: self.request_http(name, "/probes/ready")[0] == 200, f"{name} is proven"
-            )
+            wait_until(lambda: self.is_ready(name), f"{name} is proven")
 
     def find_leader(self):
         def list_leaders():
@@ -123,7 +133,8 @@ class Cluster:
 
     def list_exit_codes(self):
         """Returns the distinct exit codes so far. A signal's is negative."""
-        return sorted({process.poll() for process in self._started_processes} - {None})
+        processes = set(self._started_processes) - self.misconfigured_processes
+        return sorted({process.poll() for process in processes} - {None})
 
     def close(self):
         for process in self._started_processes:

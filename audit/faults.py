@@ -4,10 +4,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from . import keys, large_values, volumes
+from . import keys, large_values, volumes, workloads
 from .client import Client
 from .cluster import WITNESS_NAME, wait_until
 
+INVALID_CONFIGURATION_EXIT_CODE = 2
 SUPERSEDED_EXIT_CODE = 5
 
 
@@ -261,6 +262,51 @@ def wipe_two_in_cold_restart(injector):
     injector.start_in_random_order(names)
 
 
+def edit_layout(injector):
+    """The leader, and then its whole group, restarts with another number of groups."""
+    cluster = injector.cluster
+    members = injector.list_leader_first()
+    lines = injector.random.sample(["groups = 1", "groups = 3"], 2)
+    for names, line in zip([members[:1], members], lines):
+        cluster.stop_members(names)
+        with injector.expect_no_service("unproven_process", names):
+            cluster.start_members(names, cluster.write_edited_config(line))
+            for name in names:
+                process = cluster.processes[name]
+                cluster.misconfigured_processes.add(process)
+                wait_until(
+                    lambda: process.poll() is not None or cluster.is_ready(name),
+                    f"{name} exits or is proven",
+                )
+                injector.record_observation(
+                    "layout_is_fixed", name, INVALID_CONFIGURATION_EXIT_CODE, process.poll()
+                )
+            cluster.stop_members(names)
+        cluster.start_members(names)
+        injector.wait_until_repaired()
+
+
+def edit_token_window(injector):
+    """A leader whose file has a shorter window keeps a token for more than two such windows."""
+    cluster = injector.cluster
+    window_seconds = 10
+    name = injector.list_leader_first()[1]
+    cluster.stop_members([name])
+    cluster.start_members(
+        [name], cluster.write_edited_config(f'token_window = "{window_seconds}s"')
+    )
+    cluster.wait_until_ready([name])
+    cluster.run_tool("move-leader", name)
+    client = Client(cluster, injector.history)
+    key, element = keys.choose_key("list"), workloads.create_element()
+    client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
+    time.sleep(2 * window_seconds + 1)
+    client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
+    client.close()
+    cluster.stop_members([name])
+    cluster.start_members([name])
+
+
 FAULTS = [
     kill_two,
     terminate_leader,
@@ -282,4 +328,6 @@ FAULTS = [
     hide_last_holder,
     lose_member,
     wipe_two_in_cold_restart,
+    edit_layout,
+    edit_token_window,
 ]

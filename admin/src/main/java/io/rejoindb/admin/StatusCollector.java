@@ -88,7 +88,7 @@ final class StatusCollector {
   private Observation observe(Target target) {
     return target.address() == null
         ? Observation.ofUnknownAddress(target.name())
-        : gateway.observe(target.name(), target.address());
+        : LayoutCheck.checkObservation(layout, gateway.observe(target.name(), target.address()));
   }
 
   private Target getTarget(MemberName name) {

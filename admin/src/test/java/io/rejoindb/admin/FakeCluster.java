@@ -3,6 +3,7 @@ package io.rejoindb.admin;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.status.Observation;
@@ -11,7 +12,9 @@ import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -164,7 +167,10 @@ public final class FakeCluster implements ProcessGateway {
             : groups.stream()
                 .map(group -> new ProcessStatus.Core(group, createCore(group, name)))
                 .toList();
-    String json = Json.format(new ProcessStatus(name, process.state, process.detail, cores, null));
+    String json =
+        Json.format(
+            new ProcessStatus(
+                name, process.state, process.detail, cores, null, process.configuration));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 
@@ -200,6 +206,15 @@ public final class FakeCluster implements ProcessGateway {
       }
       case AdminAction.TransferLeadership transfer -> leaders.put(group, transfer.target());
       case AdminAction.ForceRecover _ -> leaders.put(group, name);
+      case AdminAction.UpdateGroup update ->
+          process.configuration =
+              new ProcessConfiguration(
+                  GroupFormat.LATEST,
+                  layout.getDimensions(),
+                  process.configuration.tokenWindowMillis(),
+                  update.format(),
+                  GroupSettings.fromConfig(config, group)
+                      .withTokenWindowMillis(update.tokenWindowMillis()));
       default -> {}
     }
     return RequestResult.accept("accepted");

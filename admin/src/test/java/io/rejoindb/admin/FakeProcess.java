@@ -1,5 +1,6 @@
 package io.rejoindb.admin;
 
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
@@ -27,6 +28,10 @@ public final class FakeProcess {
   public final MemberKind kind;
   public Address address;
   public StatusFailure.Kind failureKind;
+
+  /** Null, as from release 0.1.0, unless a test sets it. */
+  public ProcessConfiguration configuration;
+
   public boolean running = true;
   public ProcessStatus.State state = ProcessStatus.State.RUNNING;
   public String detail = "";

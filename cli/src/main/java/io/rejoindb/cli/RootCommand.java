@@ -51,6 +51,8 @@ public final class RootCommand {
           DashboardCommand.class,
           SafeToStopCommand.class,
           RollingRestartCommand.class,
+          GroupUpdateCommand.FinalizeUpgradeCommand.class,
+          GroupUpdateCommand.ApplyConfigCommand.class,
           MoveLeaderCommand.class,
           ReplaceMemberCommand.class,
           DrainCommand.class,

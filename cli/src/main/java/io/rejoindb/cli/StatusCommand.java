@@ -3,6 +3,7 @@ package io.rejoindb.cli;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,9 @@ final class StatusCommand implements Callable<Integer> {
     report.printReport(
         status,
         StatusText.formatCluster(
-            status, cluster.configOption.file.toString(), showAll || !groups.isEmpty()));
+                status, cluster.configOption.file.toString(), showAll || !groups.isEmpty())
+            + StatusText.formatTokenWindowAdvice(
+                status, client.getConfig().get(Settings.TOKEN_WINDOW)));
     return check && !status.isHealthy() ? 1 : 0;
   }
 }

@@ -5,13 +5,15 @@ import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 
 /**
  * Reads and writes {@code NAME HOST:PORT} lines. Names may be missing and two names may share an
- * address, because a scheduler publishes addresses late.
+ * address, because a scheduler publishes addresses late. The ports of different addresses must not
+ * overlap.
  */
 public final class AddressFile {
   private AddressFile() {}
@@ -19,9 +21,10 @@ public final class AddressFile {
   /** Returns the addresses in file order. */
   public static Map<MemberName, Address> readAddresses(Path file) {
     Map<MemberName, Address> addresses = new LinkedHashMap<>();
+    Map<Address, MemberName> namesByAddress = new HashMap<>();
     for (TextFiles.Row row : TextFiles.splitRows(TextFiles.readText(file))) {
       try {
-        addRow(row, addresses);
+        addRow(row, addresses, namesByAddress);
       } catch (IllegalArgumentException e) {
         throw ConfigException.atLine(file, row.lineNumber(), String.valueOf(e.getMessage()));
       }
@@ -42,7 +45,10 @@ public final class AddressFile {
     return text.toString();
   }
 
-  private static void addRow(TextFiles.Row row, Map<MemberName, Address> addresses) {
+  private static void addRow(
+      TextFiles.Row row,
+      Map<MemberName, Address> addresses,
+      Map<Address, MemberName> namesByAddress) {
     if (row.fields().size() != 2) {
       throw new IllegalArgumentException(
           "expected NAME HOST:PORT, but got \"" + String.join(" ", row.fields()) + "\"");
@@ -54,5 +60,17 @@ public final class AddressFile {
       throw new IllegalArgumentException(
           name.value() + " already has the address " + previousAddress);
     }
+    int lastPort = Math.min(Ports.MAX_BASE_PORT, address.port() + Ports.PORTS_PER_PROCESS - 1);
+    for (int port = Math.max(1, address.port() - Ports.PORTS_PER_PROCESS + 1);
+        port <= lastPort;
+        port++) {
+      MemberName other = namesByAddress.get(new Address(address.host(), port));
+      if (other != null && port != address.port()) {
+        throw new IllegalArgumentException(
+            "%s at port %d overlaps %s at port %d; each process uses %d consecutive ports"
+                .formatted(name, address.port(), other, port, Ports.PORTS_PER_PROCESS));
+      }
+    }
+    namesByAddress.put(address, name);
   }
 }

@@ -59,6 +59,10 @@ public record ClusterLayout(String name, int groupCount, int groupSize, int witn
     return groupSize;
   }
 
+  public ClusterDimensions getDimensions() {
+    return new ClusterDimensions(groupCount, groupSize, witnessesPerGroup);
+  }
+
   public List<GroupId> getGroups() {
     return IntStream.range(0, groupCount).mapToObj(GroupId::new).toList();
   }

@@ -112,7 +112,7 @@ public final class ConfigCreator {
     if (!values.isEmpty()) {
       throw new IllegalArgumentException("overrides has unknown settings: " + values.keySet());
     }
-    return "# RejoinDB cluster configuration. Never change [cluster] after the first start.\n\n"
+    return "# RejoinDB cluster configuration. [cluster] cannot change after init.\n\n"
         + String.join("", tables.values());
   }
 }

@@ -150,7 +150,10 @@ public final class Settings {
   public static final Setting<Duration> TOKEN_WINDOW =
       register(
           Setting.ofDuration(
-              "records.token_window", "10m", "How long RJ.ONCE remembers a token's reply."));
+                  "records.token_window",
+                  "10m",
+                  "How long RJ.ONCE remembers a token's reply. At least 10s. Run apply-config after changing it.")
+              .map(Settings::checkTokenWindow));
 
   public static final Setting<Long> BLOCK_CACHE_SIZE =
       register(
@@ -169,6 +172,15 @@ public final class Settings {
       String name, long defaultNanos, String description) {
     String defaultValue = Quantities.formatDuration(Duration.ofNanos(defaultNanos));
     return register(Setting.ofDuration("timing." + name, defaultValue, description));
+  }
+
+  /** Throws unless a token outlasts a failover, after which a client retries with it. */
+  public static Duration checkTokenWindow(Duration window) {
+    if (window.toSeconds() < 10) {
+      throw new IllegalArgumentException(
+          "expected at least 10s, but got " + Quantities.formatDuration(window));
+    }
+    return window;
   }
 
   /** UUID.fromString alone would accept a value that lacks a digit. */

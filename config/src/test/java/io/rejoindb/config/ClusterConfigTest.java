@@ -75,6 +75,12 @@ class ClusterConfigTest {
   }
 
   @Test
+  void rejectsATokenWindowShorterThanAFailover() {
+    assertThatThrownBy(() -> load(MINIMAL + "[records]\ntoken_window = \"10ms\"\n"))
+        .hasMessageContaining(":6: records.token_window: expected at least 10s, but got 10ms");
+  }
+
+  @Test
   void rejectsAFollowerLagThatWouldDelayEveryCommit() {
     assertThatThrownBy(() -> load(MINIMAL + "[leaders]\nmax_follower_lag = \"0MiB\"\n"))
         .hasMessageContaining(":6: leaders.max_follower_lag: expected at least 1MiB");

@@ -2,6 +2,8 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -10,8 +12,10 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.store.DigestStatus;
 import io.rejoindb.records.store.EntryPayload;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.StoreException;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
@@ -34,25 +38,41 @@ public final class RecordService {
   private final Consumer<Throwable> failureHandler;
   private final ReadWorkers readWorkers = new ReadWorkers();
   private final RocksStoreFactory storeFactory;
+  private final @Nullable LayoutValidator layoutValidator;
   private volatile @Nullable RocksStateStore store;
   private volatile @Nullable ActiveSession activeSession;
+
+  /** Creates a service that belongs to no cluster. An empty store starts in the latest format. */
+  public RecordService(
+      RecordOptions options, ServingPort port, Consumer<Throwable> failureHandler) {
+    this(options, null, port, failureHandler);
+  }
 
   /**
    * Creates a service. That starts no thread.
    *
+   * @param configuredSettings if the applied state contradicts their layout, opening the store or
+   *     applying an entry throws a {@link io.rejoindb.config.ConfigException}
    * @param failureHandler is told, on any thread, that a request could not be executed, after which
    *     the replica must stop serving. It gets a {@link
    *     io.rejoindb.storage.disk.CorruptDataException} for a failed checksum, another {@link
    *     IOException} for a failed disk, and anything else for a bug.
    */
   public RecordService(
-      RecordOptions options, ServingPort port, Consumer<Throwable> failureHandler) {
+      RecordOptions options,
+      @Nullable GroupSettings configuredSettings,
+      ServingPort port,
+      Consumer<Throwable> failureHandler) {
     this.options = options;
     this.port = port;
     this.failureHandler = failureHandler;
+    layoutValidator = configuredSettings == null ? null : new LayoutValidator(configuredSettings);
     storeFactory =
         new RocksStoreFactory(
-            options.blockCacheBytes(), options.maxRowCacheBytes(), new StoreObserver());
+            options.blockCacheBytes(),
+            options.maxRowCacheBytes(),
+            configuredSettings == null ? GroupFormat.LATEST : GroupFormat.INITIAL,
+            new StoreObserver());
   }
 
   /** Returns the factory for this replica's own volume. */
@@ -137,6 +157,30 @@ public final class RecordService {
     return result;
   }
 
+  /** Returns the applied format and settings, or null if no store has opened. Never blocks. */
+  public @Nullable GroupState findGroupState() {
+    RocksStateStore current = store;
+    return current == null || layoutValidator == null
+        ? null
+        : new GroupState(current.getFormat(), layoutValidator.findReplicatedSettings());
+  }
+
+  /**
+   * Proposes an entry that raises the group's format and sets its token window, if this replica
+   * leads. The first one also records the configured layout. {@link #findGroupState} shows the
+   * result.
+   */
+  public void requestGroupUpdate(GroupFormat format, long tokenWindowMillis) {
+    ActiveSession current = activeSession;
+    if (current != null) {
+      GroupSettings settings = requireNonNull(layoutValidator).getEffectiveSettings();
+      current
+          .executor()
+          .requestGroupState(
+              new GroupState(format, settings.withTokenWindowMillis(tokenWindowMillis)));
+    }
+  }
+
   /** Returns the digest at a marker. The first call starts to compute it, so poll. Never blocks. */
   public DigestStatus findDigest(LogIndex markerIndex) {
     RocksStateStore current = store;
@@ -162,6 +206,13 @@ public final class RecordService {
   }
 
   private final class StoreObserver implements StoreListener {
+    @Override
+    public void validateRows(RowReader rows, boolean isGroupStateNew) {
+      if (layoutValidator != null) {
+        layoutValidator.validateRows(rows, isGroupStateNew);
+      }
+    }
+
     @Override
     public void onOpened(RocksStateStore opened) {
       store = opened;

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.ChunkWriter;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.StoreLease;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,7 @@ final class WriteExecutor {
   private final WriteQueue queue;
   private final Thread thread;
   private final AtomicInteger uncommittedCount = new AtomicInteger();
+  private final AtomicReference<@Nullable GroupState> requestedGroupState = new AtomicReference<>();
   private volatile boolean isStopped;
   private volatile boolean isWaitingForCapacity = true;
 
@@ -104,6 +107,12 @@ final class WriteExecutor {
     }
     queue.addJob(job);
     LockSupport.unpark(thread);
+  }
+
+  /** Makes the next entry change the group's format and settings. */
+  void requestGroupState(GroupState state) {
+    requestedGroupState.set(state);
+    submitJob(WriteJob.create(List.of(), (_, _) -> {}));
   }
 
   /** Refuses all requests that have not been proposed. Does not wait. */
@@ -181,6 +190,10 @@ final class WriteExecutor {
       KeyspaceWriter keyspace, AgreedTime time, long nowNanos, boolean isExpiryDue) {
     Proposal proposal = new Proposal(this::onCommit, this::stop);
     openProposal = proposal;
+    GroupState groupState = requestedGroupState.getAndSet(null);
+    if (groupState != null) {
+      keyspace.updateGroupState(groupState);
+    }
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
     if (keyspace.beginEntry(time, nowMillis - lastEntryMillis)) {
       boolean isFull = executeJobs(keyspace, proposal, nowNanos);
@@ -213,14 +226,14 @@ final class WriteExecutor {
       }
       List<Request> requests = job.requests();
       if (deferredWrites.hasPredecessor(job)
-          || (!requests.isEmpty() && needsStaging(requests, 0))) {
+          || (!requests.isEmpty() && needsStaging(keyspace, requests.getFirst()))) {
         deferredWrites.addJob(startedJobs.remove());
         continue;
       }
       int count = 0;
       while (count < requests.size()
           && workBytes < MAX_WORK_BYTES_PER_ENTRY
-          && !needsStaging(requests, count)) {
+          && !needsStaging(keyspace, requests.get(count))) {
         Request request = requests.get(count++);
         long startBytes = overlay.getOpenBytes();
         request.execute(keyspace);
@@ -240,8 +253,8 @@ final class WriteExecutor {
     return startedJobs.peek();
   }
 
-  private static boolean needsStaging(List<Request> requests, int index) {
-    return !requests.get(index).getLargeValues().isEmpty();
+  private static boolean needsStaging(KeyspaceWriter keyspace, Request request) {
+    return !request.getLargeValues().isEmpty() && keyspace.canWriteChunks();
   }
 
   /** Lets the first {@code count} requests of the first started job wait for {@code proposal}. */

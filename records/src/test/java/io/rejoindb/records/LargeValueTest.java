@@ -192,15 +192,6 @@ class LargeValueTest extends ServingFixture {
   }
 
   @Test
-  void onlyEntriesWithAChunkHaveTheNewFormatVersion() {
-    client.call("SET a " + createValue(2, CHUNK_BYTES));
-    client.call("SET a " + createValue(2, CHUNK_BYTES + 1));
-    client.call("SET b 1");
-    assertThat(leader.getLog().stream().map(entry -> (int) entry.payload()[0]))
-        .containsExactly(1, 2, 2, 1);
-  }
-
-  @Test
   void refusesLargeWritesInOverloadButNotSmallOnes() throws IOException {
     leader.close();
     leader = new TestReplica(directory.resolve("small"), TokenPolicy.DEFAULT, 1000).startServing();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -141,9 +142,9 @@ class StoreTest extends ServingFixture {
   @Test
   void refusesAnEntryOfAnUnknownFormat() {
     LogPosition position = new LogPosition(new Term(1), new LogIndex(1));
-    LogEntry entry = new DataEntry(position, new byte[] {3, 1, 0, 0, 0, 0});
+    LogEntry entry = new DataEntry(position, new byte[] {99, 1, 0, 0, 0, 0});
     assertThatThrownBy(() -> follower.store.apply(List.of(entry)))
-        .hasMessageContaining("format versions up to 2");
+        .hasMessageContaining("format versions up to " + GroupFormat.LATEST);
     assertThat(follower.store.getAppliedState()).isEqualTo(AppliedState.EMPTY);
   }
 

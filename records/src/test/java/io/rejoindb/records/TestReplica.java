@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.DataEntry;
@@ -80,6 +81,21 @@ final class TestReplica implements ServingPort, AutoCloseable {
 
   TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes, Duration maxQueueDelay)
       throws IOException {
+    this(directory, tokenPolicy, maxQueuedBytes, maxQueueDelay, null);
+  }
+
+  /** Creates a member of a group, whose empty store has the initial format. */
+  TestReplica(Path directory, TokenPolicy tokenPolicy, GroupSettings settings) throws IOException {
+    this(directory, tokenPolicy, 32 << 20, Duration.ofMinutes(1), settings);
+  }
+
+  private TestReplica(
+      Path directory,
+      TokenPolicy tokenPolicy,
+      long maxQueuedBytes,
+      Duration maxQueueDelay,
+      @Nullable GroupSettings settings)
+      throws IOException {
     Files.createDirectories(directory.resolve(STORE_DIRECTORY));
     disk = LocalDisk.lock(directory);
     AgreedClock clock =
@@ -94,6 +110,7 @@ final class TestReplica implements ServingPort, AutoCloseable {
     service =
         new RecordService(
             new RecordOptions(8 << 20, 1 << 20, maxQueuedBytes, maxQueueDelay, tokenPolicy, clock),
+            settings,
             this,
             failures::add);
     store = service.getStoreFactory().open(disk, STORE_DIRECTORY);

@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogSummary;
@@ -16,7 +17,7 @@ import io.rejoindb.storage.log.Log;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
@@ -29,23 +30,27 @@ public final class ImageImport implements Closeable {
   private final ImageSource source;
   private final ImageManifest manifest;
   private final DataDirectory staging;
+  private final StateStore.Factory stores;
   private final StagedStoreVerifier verifier;
-  private final Consumer<LogSummary> onStaged;
+  private final BiConsumer<LogSummary, GroupFormat> onStaged;
   private final CheckpointCopier checkpoint;
   private final Log log;
   private final long reserveBytes;
+  private GroupFormat logFormat = GroupFormat.INITIAL;
 
   ImageImport(
       ImageSource source,
       DataDirectory staging,
+      StateStore.Factory stores,
       StagedStoreVerifier verifier,
       StorageOptions options,
       long saltSeed,
-      Consumer<LogSummary> onStaged)
+      BiConsumer<LogSummary, GroupFormat> onStaged)
       throws IOException {
     this.source = source;
     this.manifest = source.getManifest();
     this.staging = staging;
+    this.stores = stores;
     this.verifier = verifier;
     this.onStaged = onStaged;
     Disk disk = staging.disk();
@@ -99,7 +104,7 @@ public final class ImageImport implements Closeable {
     disk.syncDirectory(staging.getStorePath());
     disk.syncDirectory(staging.path());
     disk.syncDirectory(Disk.ROOT);
-    onStaged.accept(summary);
+    onStaged.accept(summary, logFormat.max(stores.readFormat(disk, staging.getStorePath())));
     return new StagedImage(manifest.historyId(), summary);
   }
 
@@ -144,6 +149,7 @@ public final class ImageImport implements Closeable {
     if (entries.isEmpty() || expectedIndex.value() - firstIndex.value() != entries.size()) {
       throw new ImageUnavailableException("the source's log changed at index " + expectedIndex);
     }
+    logFormat = logFormat.max(stores.readFormat(entries));
     log.append(entries);
   }
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.Disk;
@@ -39,6 +40,16 @@ public interface StateStore extends Closeable {
     default AppliedState verifyExcept(Disk disk, String directory, Predicate<String> isExcluded)
         throws IOException {
       return verify(disk, directory);
+    }
+
+    /** Returns the highest format of {@code entries}. */
+    default GroupFormat readFormat(List<LogEntry> entries) {
+      return GroupFormat.INITIAL;
+    }
+
+    /** Returns the format of the checkpoint in {@code directory}. */
+    default GroupFormat readFormat(Disk disk, String directory) throws IOException {
+      return GroupFormat.INITIAL;
     }
 
     /** Checks the checksums that can be checked without the store's other files, if any. */

@@ -4,6 +4,7 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -58,6 +59,7 @@ public final class Volume implements ImageProvider, Closeable {
 
   private volatile OpenData data;
   private volatile @Nullable LogSummary stagedSummary;
+  private volatile GroupFormat stagedFormat = GroupFormat.INITIAL;
   private boolean closed;
 
   private Volume(
@@ -138,6 +140,7 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** See {@link Log#append}. */
   public void appendEntries(List<LogEntry> entries) throws IOException {
+    root.raiseFormat(stores.readFormat(entries));
     data.log().append(entries);
   }
 
@@ -236,10 +239,14 @@ public final class Volume implements ImageProvider, Closeable {
     return new ImageImport(
         source,
         staging,
+        stores,
         new StagedStoreVerifier(stores, disk, staging.getStorePath(), executor),
         options,
         nextSaltSeed.incrementAndGet(),
-        summary -> stagedSummary = summary);
+        (summary, format) -> {
+          stagedFormat = format;
+          stagedSummary = summary;
+        });
   }
 
   /** Deletes the staged image or the remains of an import, if there are any. */
@@ -292,6 +299,7 @@ public final class Volume implements ImageProvider, Closeable {
     checkInvariant(
         expected != null, "an image is staged before it is installed", root.getStagingDirectory());
     try (Closeable _ = lockOpenData(dataLock.writeLock())) {
+      root.raiseFormat(stagedFormat);
       root.switchToStagedData();
       stagedSummary = null;
       close();

@@ -130,10 +130,10 @@ class VolumeTest {
   @Test
   void anUnknownVersionInEitherCopyIsRefused() throws IOException {
     ByteBuffer copy =
-        ByteBuffer.wrap(Files.readAllBytes(directory.resolve("identity-b"))).putInt(16, 2);
+        ByteBuffer.wrap(Files.readAllBytes(directory.resolve("identity-b"))).putInt(16, 99);
     copy.putInt(8, Checksums.compute(copy.slice(16, copy.getInt(12))));
     Files.write(directory.resolve("identity-b"), copy.array());
-    assertRefusedAndUnchanged(OWNER, "format version 2");
+    assertRefusedAndUnchanged(OWNER, "format version 99");
   }
 
   @ParameterizedTest

@@ -8,7 +8,10 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.Launcher;
@@ -23,11 +26,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Replaces an earlier build by this one and back, one process at a time, under checked load. {@code
- * REJOINDB_EARLIER_LAUNCHER} names the earlier build's {@code rejoindb} script; CI sets it. Without
- * it, a second installation of this build stands in, which tests the procedure only.
+ * Replaces an earlier build by this one, back and again, one process at a time, and finalizes the
+ * upgrade, all under checked load. {@code REJOINDB_EARLIER_LAUNCHER} names the earlier build's
+ * {@code rejoindb} script; CI sets it. Without it, a second installation of this build stands in,
+ * which tests the procedure only.
  */
 class RollingUpgradeTest {
+  private static final String LAUNCHER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
+  private static final GroupId GROUP = new GroupId(0);
+
   @RegisterExtension final Clusters clusters = new Clusters();
 
   private LocalCluster cluster;
@@ -55,17 +62,65 @@ class RollingUpgradeTest {
     replaceEveryProcess(Cli.getLauncher().script());
     beforeUpgrade.assertIntact();
     afterUpgrade.writeAll();
+    ChunkedSampleRecords largeRecords = new ChunkedSampleRecords(client, "large");
+    largeRecords.writeAll();
+    GroupFormat earlierFormat = readFormat();
     replaceEveryProcess(earlierLauncher);
 
     beforeUpgrade.assertIntact();
     afterUpgrade.assertIntact();
+    largeRecords.assertIntact();
+
+    replaceEveryProcess(Cli.getLauncher().script());
+    Cli.assertSucceeds("finalize-upgrade", "--config", cluster.getConfig().getFile());
+    assertThat(readFormat()).isEqualTo(GroupFormat.LATEST);
+    if (System.getenv(LAUNCHER_VARIABLE) != null) {
+      assertThat(earlierFormat).as("format after a large value").isEqualTo(GroupFormat.INITIAL);
+      assertRefusesUnchangedVolume(earlierLauncher);
+    }
+    beforeUpgrade.assertIntact();
+    afterUpgrade.assertIntact();
+    largeRecords.assertIntact();
     assertThat(load.verify().failedRequestCount()).isZero();
+  }
+
+  private void assertRefusesUnchangedVolume(Path earlierLauncher) throws Exception {
+    SampleVolumesTest.assertReplicasAgree(cluster); // Every member has then applied the activation.
+    MemberName name = cluster.getLayout().getMemberName(GROUP, 1);
+    assertThat(cluster.getProcess(name).stop()).isZero();
+    Path volume = cluster.getVolumes().getVolume(name);
+    Path copy = cluster.getVolumes().copyIdleVolume(name, volume);
+    selectLauncher(earlierLauncher);
+    ServerProcess process = cluster.start(name);
+    process.waitForEvent("VOLUME_REFUSED", TIMEOUT);
+    load.waitForWrites();
+    assertThat(process.stop()).isZero();
+
+    assertThat(process.readLog()).contains("the volume has format version " + GroupFormat.LATEST);
+    List<Path> paths = Directories.listTree(volume);
+    assertThat(paths).hasSameSizeAs(Directories.listTree(copy));
+    for (Path file : paths.stream().filter(Files::isRegularFile).toList()) {
+      assertThat(Files.mismatch(file, copy.resolve(volume.relativize(file))))
+          .as("first difference in %s", file)
+          .isEqualTo(-1);
+    }
+    selectLauncher(Cli.getLauncher().script());
+    cluster.start(name).waitForEvent("PROVEN", TIMEOUT);
+    assertThat(cluster.getProcess(name).findTreatment()).contains(Treatment.ADMITTED);
+  }
+
+  private GroupFormat readFormat() {
+    return cluster.waitUntil(GROUP, GroupStatus::available).format();
+  }
+
+  private void selectLauncher(Path launcher) throws IOException {
+    Files.delete(launcherLink);
+    Files.createSymbolicLink(launcherLink, launcher);
   }
 
   /** The first replaced member leads for a while, so that each build follows the other. */
   private void replaceEveryProcess(Path launcher) throws Exception {
-    Files.delete(launcherLink);
-    Files.createSymbolicLink(launcherLink, launcher);
+    selectLauncher(launcher);
     List<MemberName> names = cluster.getLayout().getAllProcesses();
     for (MemberName name : names) {
       assertThat(cluster.getProcess(name).stop()).isZero();
@@ -79,6 +134,7 @@ class RollingUpgradeTest {
         load.waitForWrites();
         new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));
         load.waitForWrites();
+        SampleVolumesTest.assertReplicasAgree(cluster);
       }
     }
   }

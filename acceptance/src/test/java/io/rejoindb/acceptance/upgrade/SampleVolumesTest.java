@@ -7,9 +7,12 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.LocalOptions;
+import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.cluster.Treatment;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -31,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SampleVolumesTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 1, 3, 1);
+  private static final Path RELEASE_ARCHIVE =
+      Cli.ROOT.resolve("acceptance/src/test/volumes/release-0.1.0.zip");
   private static final List<String> TAGS = List.of("flushed", "logged");
 
   @RegisterExtension final Clusters clusters = new Clusters();
@@ -40,6 +45,28 @@ class SampleVolumesTest {
   void checkedInVolumesOpenWhole(int formatVersion) throws Exception {
     String path = "acceptance/src/test/volumes/cluster-format-" + formatVersion + ".zip";
     assertOpensWhole(Cli.ROOT.resolve(path), formatVersion >= 2);
+  }
+
+  @Test
+  void volumesOfTheFirstReleaseOpenWhole() throws Exception {
+    assertOpensWhole(RELEASE_ARCHIVE, true);
+  }
+
+  @Test
+  void backupOfTheFirstReleaseRestoresWhole() throws Exception {
+    Path backups = clusters.createDirectory().resolve("backups");
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASE_ARCHIVE)) {
+      Directories.copyTree(archive.getPath("backups"), backups);
+    }
+    Path directory = backups.resolveSibling("restored");
+    int portCount = LAYOUT.getAllProcesses().size() * Ports.PORTS_PER_PROCESS;
+    int basePort = clusters.closeLater(PortRange.reserve(portCount)).getBasePort();
+    Cli.assertSucceeds(
+        "restore", "--backup", backups, "--directory", directory, "--base-port", basePort);
+    assertStartsWhole(
+        directory.resolve(ClusterConfig.FILE_NAME),
+        LocalOptions.create(Cli.getLauncher(), directory),
+        true);
   }
 
   /** The archive that this leaves in {@code target} is the one to check in for a new format. */
@@ -78,24 +105,35 @@ class SampleVolumesTest {
         Directories.copyTree(archive.getPath(name.value()), template.getVolumes().getVolume(name));
       }
     }
+    LocalCluster cluster = assertStartsWhole(configFile, template.getOptions(), hasChunkedRecords);
+    assertThat(cluster.getAllProcesses())
+        .allSatisfy(process -> assertThat(process.findTreatment()).contains(Treatment.ADMITTED));
+  }
+
+  private LocalCluster assertStartsWhole(
+      Path configFile, LocalOptions options, boolean hasChunkedRecords) throws Exception {
     LocalCluster cluster =
-        clusters.closeLater(
-            LocalCluster.open(ClusterConfig.load(configFile), template.getOptions()));
+        clusters.closeLater(LocalCluster.open(ClusterConfig.load(configFile), options));
 
     cluster.startAll();
     cluster.waitUntilHealthy();
 
-    assertThat(cluster.getAllProcesses())
-        .allSatisfy(process -> assertThat(process.findTreatment()).contains(Treatment.ADMITTED));
     RejoinClient client = clusters.connect(cluster);
+    assertRecordsIntact(client, hasChunkedRecords);
+    Cli.assertSucceeds("finalize-upgrade", "--config", configFile);
+    assertRecordsIntact(client, hasChunkedRecords);
+    assertReplicasAgree(cluster);
+    return cluster;
+  }
+
+  private static void assertRecordsIntact(RejoinClient client, boolean hasChunkedRecords) {
     TAGS.forEach(tag -> new SampleRecords(client, tag).assertIntact());
     if (hasChunkedRecords) {
       TAGS.forEach(tag -> new ChunkedSampleRecords(client, tag).assertIntact());
     }
-    assertReplicasAgree(cluster);
   }
 
-  private static void assertReplicasAgree(LocalCluster cluster) throws Exception {
+  static void assertReplicasAgree(LocalCluster cluster) throws Exception {
     Cli.assertSucceeds(
         "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
   }

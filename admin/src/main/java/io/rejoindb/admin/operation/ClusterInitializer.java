@@ -58,7 +58,7 @@ public final class ClusterInitializer {
 
   /**
    * Waits for the replicas, creates every group, spends the bootstrap file, and waits until every
-   * group serves.
+   * group serves in the latest format.
    *
    * @throws AdminException if it is refused, or at the timeout
    */
@@ -70,6 +70,7 @@ public final class ClusterInitializer {
       throw new AdminException(
           "init must be able to update " + client.getConfig().getBootstrapFile() + ": " + e, e);
     }
+    GroupUpdater.initializeGroups(client, poller);
     return client.waitUntil(
         client.getConfig().getLayout().getGroups(), GroupStatus::available, poller);
   }

@@ -2,15 +2,20 @@ package io.rejoindb.admin.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +29,8 @@ public sealed interface AdminAction {
           "declare-lost", DeclareLost.class,
           "force-recover", ForceRecover.class,
           "transfer-leadership", TransferLeadership.class,
-          "replace-member", ReplaceMember.class);
+          "replace-member", ReplaceMember.class,
+          "update-group", UpdateGroup.class);
 
   /** Runs the action; only the core's thread may call this. */
   RequestResult applyTo(Replica replica);
@@ -110,6 +116,34 @@ public sealed interface AdminAction {
     @Override
     public RequestResult applyTo(Replica replica) {
       return replica.replaceMember(oldName, newName);
+    }
+  }
+
+  /**
+   * Raises the group's format and sets its token window. The core only accepts or rejects it, and
+   * the record service then proposes the entry.
+   *
+   * @param membershipPosition of the membership whose processes the caller has checked. Admitting a
+   *     restarted process changes it.
+   */
+  record UpdateGroup(GroupFormat format, long tokenWindowMillis, LogPosition membershipPosition)
+      implements AdminAction {
+    public UpdateGroup {
+      requireNonNull(membershipPosition, "membership_position is missing");
+      Settings.checkTokenWindow(Duration.ofMillis(tokenWindowMillis));
+      if (!requireNonNull(format, "format is missing").isAtLeast(GroupFormat.GROUP_SETTINGS)
+          || !GroupFormat.LATEST.isAtLeast(format)) {
+        throw new IllegalArgumentException("this build cannot activate format " + format);
+      }
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      ReplicaStatus status = replica.getStatus();
+      return status.serving()
+              && requireNonNull(status.membership()).position().equals(membershipPosition)
+          ? RequestResult.accept("the entry is proposed")
+          : RequestResult.reject("the leader or the membership has changed");
     }
   }
 }

@@ -13,6 +13,7 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -43,6 +44,9 @@ public final class Json {
           .registerTypeAdapter(ProcessId.class, adaptUuid(ProcessId::value, ProcessId::new))
           .registerTypeAdapter(
               GenerationId.class, adaptUuid(GenerationId::value, GenerationId::new))
+          .registerTypeAdapter(
+              GroupFormat.class,
+              adaptNumber(GroupFormat::number, value -> new GroupFormat(Math.toIntExact(value))))
           .registerTypeAdapter(Term.class, adaptNumber(Term::value, Term::new))
           .registerTypeAdapter(LogIndex.class, adaptNumber(LogIndex::value, LogIndex::new))
           .registerTypeAdapter(

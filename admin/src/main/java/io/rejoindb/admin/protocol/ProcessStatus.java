@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
  * @param cores one entry for each group whose consensus core runs in the process
+ * @param configuration null from release 0.1.0
  */
 public record ProcessStatus(
     MemberName name,
     State state,
     String detail,
     List<Core> cores,
-    @Nullable SnapshotCopy snapshotCopy) {
+    @Nullable SnapshotCopy snapshotCopy,
+    @Nullable ProcessConfiguration configuration) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,

@@ -1,5 +1,8 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the answers of a group's processes into its status. */
@@ -65,7 +69,9 @@ public final class GroupAnalysis {
         explanation.advice(),
         view.layout().getSlotRange(view.group()).toString(),
         leader.core().commitPosition().index(),
-        members);
+        members,
+        findFormat(),
+        findSettings());
   }
 
   private GroupStatus analyzeUnavailable() {
@@ -96,7 +102,9 @@ public final class GroupAnalysis {
         responders.stream()
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),
-        members);
+        members,
+        findFormat(),
+        findSettings());
   }
 
   private static Explanation explainUnknownState(List<Observation> unknownMembers) {
@@ -223,6 +231,28 @@ public final class GroupAnalysis {
             "Update the addresses if the replicas have moved. Otherwise start them, in any order.")
         : new Explanation(
             "None of its replicas has opened its volume.", "See each member's reason.");
+  }
+
+  private @Nullable GroupFormat findFormat() {
+    return streamConfigurations()
+        .map(ProcessConfiguration::activeFormat)
+        .filter(Objects::nonNull)
+        .reduce(GroupFormat::max)
+        .orElse(null);
+  }
+
+  private @Nullable GroupSettings findSettings() {
+    return streamConfigurations()
+        .map(ProcessConfiguration::groupSettings)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The leader's comes first. */
+  private Stream<ProcessConfiguration> streamConfigurations() {
+    return Stream.concat(view.findLeader().stream(), responders.stream())
+        .flatMap(responder -> responder.observation().findConfiguration().stream());
   }
 
   private int countDataVoters() {

@@ -1,5 +1,7 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param obstacle the kind of obstacle of an unavailable group, if a member reported one
  * @param reason the state in one or two sentences
  * @param advice what the operator should do; empty if nothing
+ * @param format the active format, if a member reported it
+ * @param settings the replicated settings, if a member reported any
  */
 public record GroupStatus(
     GroupId id,
@@ -37,7 +41,9 @@ public record GroupStatus(
     String advice,
     String slots,
     LogIndex commitIndex,
-    List<MemberStatus> members) {
+    List<MemberStatus> members,
+    @Nullable GroupFormat format,
+    @Nullable GroupSettings settings) {
   public boolean isProvenVoter(MemberName name) {
     return findMember(name).filter(member -> member.state().isProvenVoter()).isPresent();
   }

@@ -41,7 +41,8 @@ final class MemberAnalysis {
             : verdict.reason(),
         seat.isWitness(),
         lag,
-        observation.failure() == null ? null : observation.failure().kind());
+        observation.failure() == null ? null : observation.failure().kind(),
+        observation.findSupportedFormat().orElse(null));
   }
 
   private Verdict decideState(
@@ -95,6 +96,8 @@ final class MemberAnalysis {
               "Unless it has moved, it is not running: start it, on its own volume if that still exists.";
           case NO_ANSWER ->
               "Its state is unknown: it may be paused, cut off, on a machine that is down, or expect TLS. Find out which before you replace it.";
+          case OTHER_LAYOUT ->
+              "Give every process and command the original values under [cluster].";
           case REJECTED ->
               "A process runs at its address, in an unknown state. Check the password, the [tls] settings and the certificates' dates.";
         };

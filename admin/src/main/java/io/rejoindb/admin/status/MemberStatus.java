@@ -1,6 +1,7 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason why the member is in {@code state}, and what to do about it
  * @param lagEntryCount how many committed entries a data member's log lacks, if a leader exists
  * @param failure why an unreachable member gave no status
+ * @param supportedFormat the highest format of its build, if it answered
  */
 public record MemberStatus(
     MemberName name,
@@ -20,4 +22,5 @@ public record MemberStatus(
     String reason,
     boolean witness,
     @Nullable Long lagEntryCount,
-    StatusFailure.@Nullable Kind failure) {}
+    StatusFailure.@Nullable Kind failure,
+    @Nullable GroupFormat supportedFormat) {}

@@ -1,7 +1,9 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -36,7 +38,9 @@ public record Observation(
   }
 
   public boolean isRejected() {
-    return failure != null && failure.kind() == StatusFailure.Kind.REJECTED;
+    return failure != null
+        && (failure.kind() == StatusFailure.Kind.REJECTED
+            || failure.kind() == StatusFailure.Kind.OTHER_LAYOUT);
   }
 
   public boolean isDiskFull() {
@@ -45,5 +49,19 @@ public record Observation(
 
   public Optional<ReplicaStatus> findCore(GroupId group) {
     return status == null ? Optional.empty() : status.findCore(group);
+  }
+
+  public Optional<ProcessConfiguration> findConfiguration() {
+    return Optional.ofNullable(status).map(ProcessStatus::configuration);
+  }
+
+  /** Returns the highest format of the process's build, if it answered. */
+  public Optional<GroupFormat> findSupportedFormat() {
+    return status == null
+        ? Optional.empty()
+        : Optional.of(
+            findConfiguration()
+                .map(ProcessConfiguration::supportedFormat)
+                .orElse(GroupFormat.CHUNKS));
   }
 }

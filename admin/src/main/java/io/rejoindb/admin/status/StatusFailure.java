@@ -9,7 +9,9 @@ public record StatusFailure(Kind kind, String detail) {
     /** Nothing: it may be paused, cut off, or on a machine that is down. */
     NO_ANSWER,
     /** A process accepted the connection, but not the password, TLS or the request. */
-    REJECTED
+    REJECTED,
+    /** The process runs with another layout, so its peers refuse it. */
+    OTHER_LAYOUT
   }
 
   @Override

@@ -1,7 +1,10 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.config.Quantities;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -44,7 +47,7 @@ public final class StatusText {
     if (!showsEveryGroup && problems.size() > detailed.size()) {
       text.append('\n').append(formatOverview(problems, detailed.size()));
     }
-    text.append(formatWaitingAdvice(problems));
+    text.append(formatWaitingAdvice(problems)).append(formatUpgradeAdvice(status));
     return text.toString().replace("--config CONFIG", "--config " + configArgument);
   }
 
@@ -94,19 +97,26 @@ public final class StatusText {
     String label = group.healthy() ? "healthy" : getProblemLabel(group).toUpperCase(Locale.ROOT);
     StringBuilder text =
         new StringBuilder(
-            "Group %s (slots %s, term %s): %s. %s\n"
-                .formatted(group.id(), group.slots(), group.term(), label, group.reason()));
+            "Group %s (slots %s, term %s, format %s): %s. %s\n"
+                .formatted(
+                    group.id(),
+                    group.slots(),
+                    group.term(),
+                    Objects.toString(group.format(), "-"),
+                    label,
+                    group.reason()));
     if (!group.advice().isEmpty()) {
       text.append("  To do: ").append(group.advice()).append('\n');
     }
     for (MemberStatus member : group.members()) {
       text.append(
-          "  %-20s %-11s %-21s gen %-3s %s\n"
+          "  %-20s %-11s %-21s gen %-3s max format %s  %s\n"
               .formatted(
                   member.name(),
                   member.state(),
                   Objects.toString(member.address(), "-"),
                   Objects.toString(member.generation(), "-"),
+                  Objects.toString(member.supportedFormat(), "-"),
                   member.reason()));
     }
     return text.toString();
@@ -135,6 +145,38 @@ public final class StatusText {
     namesByLabel.forEach((label, names) ->
         text.append("  %s (%d): %s\n".formatted(label, names.size(), formatNames(names))));
     return text.toString();
+  }
+
+  /** Returns a note if a group's token window is not {@code configuredWindow}, or else "". */
+  public static String formatTokenWindowAdvice(ClusterStatus status, Duration configuredWindow) {
+    return status.groups().stream()
+        .map(GroupStatus::settings)
+        .filter(Objects::nonNull)
+        .map(settings -> Duration.ofMillis(settings.tokenWindowMillis()))
+        .filter(window -> !window.equals(configuredWindow))
+        .findFirst()
+        .map(window ->
+            "\nA group has a token window of %s, not the file's %s. apply-config changes it.\n"
+                .formatted(
+                    Quantities.formatDuration(window), Quantities.formatDuration(configuredWindow)))
+        .orElse("");
+  }
+
+  private static String formatUpgradeAdvice(ClusterStatus status) {
+    long groupCount = status.groups().stream().filter(StatusText::canFinalizeUpgrade).count();
+    return groupCount == 0
+        ? ""
+        : "\nAll members of "
+            + formatCount(groupCount, "group")
+            + " support a later format. Once you need no downgrade:\n  rejoindb finalize-upgrade --config CONFIG\n";
+  }
+
+  private static boolean canFinalizeUpgrade(GroupStatus group) {
+    GroupFormat active = group.format();
+    return active != null
+        && group.members().stream()
+            .map(MemberStatus::supportedFormat)
+            .allMatch(supported -> supported != null && !active.isAtLeast(supported));
   }
 
   /** The command is complete, however long, so that one invocation clears every waiting group. */

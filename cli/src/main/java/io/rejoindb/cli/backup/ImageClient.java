@@ -33,6 +33,7 @@ final class ImageClient implements AutoCloseable {
     Credentials credentials =
         new Credentials(
             config.getClusterId(),
+            config.getLayout().getDimensions(),
             self,
             config.getSecrets().readClusterSecret(),
             new SecureRandom());

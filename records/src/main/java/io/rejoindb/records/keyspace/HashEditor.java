@@ -55,7 +55,9 @@ public final class HashEditor extends HashReader {
     }
     RowKey fieldKey = RowKeys.forField(requireNonNull(fieldPrefix), name);
     boolean isNew = !releaseFieldValue(fieldKey);
-    if (isLarge && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
+    if (isLarge
+        && writer.canWriteChunks()
+        && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
       ChunkedValue chunked = writer.getChunks().writeValue(value);
       chunkCount += chunked.getChunkCount();
       writer.putRow(RowKeys.forChunkedField(fieldKey.bytes()), chunked.encode());

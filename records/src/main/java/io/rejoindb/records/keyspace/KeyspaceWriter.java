@@ -3,7 +3,9 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -39,6 +41,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
   private final TokenClock tokenClock = new TokenClock();
   private final ChunkWriter chunks;
   private final CreationLog creationLog = new CreationLog();
+  private GroupState groupState;
   private long requestStartBytes;
 
   /** Creates the writer of a session in {@code history}. */
@@ -49,6 +52,8 @@ public final class KeyspaceWriter extends KeyspaceReader {
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
+    this.groupState = GroupState.read(overlay);
+    tokens.applySettings(groupState.settings());
     VersionEpochs.enterHistory(history, overlay, metadata);
   }
 
@@ -77,7 +82,23 @@ public final class KeyspaceWriter extends KeyspaceReader {
   public byte[] sealEntry() {
     tokens.writePendingRows();
     overlay.putRow(RowKeys.METADATA, metadata.encode());
-    return overlay.sealEntry();
+    return overlay.sealEntry(getFormat());
+  }
+
+  /** Returns the format of the open entry, which follows every entry sealed so far. */
+  public GroupFormat getFormat() {
+    return groupState.format();
+  }
+
+  /** Changes the group's format and settings. The open entry must have no command yet. */
+  public void updateGroupState(GroupState requested) {
+    groupState = groupState.writeUpdate(requested, overlay);
+    tokens.applySettings(groupState.settings());
+  }
+
+  /** Returns whether the group's format has chunks. If not, a large value stays in one row. */
+  public boolean canWriteChunks() {
+    return getFormat().isAtLeast(GroupFormat.CHUNKS);
   }
 
   @Override
@@ -130,7 +151,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
     }
     RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
     deleteDependentRows(current);
-    if (ChunkedValue.isLarge(value.length)) {
+    if (ChunkedValue.isLarge(value.length) && canWriteChunks()) {
       byte[] body = chunks.writeValue(value).encode();
       putRecordRow(rowKey, current, StoredRecord.CHUNKED_STRING, expiryTime, body);
     } else {

@@ -40,7 +40,7 @@ public final class RowKeys {
         RowFamily.RECORD.allocateKey(Short.BYTES + key.length).putShort((short) slot).put(key));
   }
 
-  static int getSlot(RowKey recordKey) {
+  public static int getSlot(RowKey recordKey) {
     return ByteBuffer.wrap(recordKey.bytes()).getShort(1);
   }
 

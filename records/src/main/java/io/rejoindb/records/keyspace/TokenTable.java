@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -7,6 +8,7 @@ import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +38,7 @@ public final class TokenTable {
 
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
-  private final TokenPolicy policy;
+  private TokenPolicy policy;
   private final LinkedHashMap<UUID, TokenStream> streams = new LinkedHashMap<>(16, 0.75f, true);
   private final List<TokenStream> streamsWithPendingRuns = new ArrayList<>();
 
@@ -47,6 +49,15 @@ public final class TokenTable {
     this.overlay = overlay;
     this.metadata = metadata;
     this.policy = policy;
+  }
+
+  /** Replaces the configured window by the group's, if it has replicated settings. */
+  void applySettings(@Nullable GroupSettings settings) {
+    if (settings != null) {
+      policy =
+          new TokenPolicy(
+              Duration.ofMillis(settings.tokenWindowMillis()), policy.maxBytesPerWindow());
+    }
   }
 
   /** Returns the result stored for {@code token}, or null if the token is new. */

@@ -1,5 +1,8 @@
 package io.rejoindb.records.store;
 
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,14 +17,16 @@ import java.util.List;
  * batches (a tag, then length-prefixed strings), which RocksDB keeps stable because it is also its
  * log format. A follower therefore applies an entry without decoding it.
  *
- * <p>An entry has version 2 if it writes a chunk of a large value, and otherwise version 1. A build
- * that knows only version 1 thus follows a newer leader for as long as it can read every record.
+ * <p>The version is the group's {@link GroupFormat}. Only an entry that writes the group's settings
+ * raises it. A digest marker has version 1 in every format.
  */
 public final class EntryPayload {
-  static final byte BASE_FORMAT_VERSION = 1;
-  static final byte CHUNK_FORMAT_VERSION = 2;
   static final byte KIND_CHANGES = 1;
   static final byte KIND_DIGEST_MARKER = 2;
+
+  /** Changes that include the row of the group's settings. */
+  static final byte KIND_GROUP_UPDATE = 3;
+
   static final int CHANGES_OFFSET = 2 + Integer.BYTES;
 
   static final byte TAG_DELETE = 0x0;
@@ -32,11 +37,16 @@ public final class EntryPayload {
 
   /** Returns a payload that makes every replica keep its state for a digest. */
   public static byte[] encodeDigestMarker() {
-    return encode(KIND_DIGEST_MARKER, List.of());
+    return encode(GroupFormat.INITIAL, KIND_DIGEST_MARKER, List.of());
   }
 
-  static byte[] encodeChanges(List<RowChange> changes) {
-    return encode(KIND_CHANGES, changes);
+  static byte[] encodeChanges(GroupFormat format, List<RowChange> changes) {
+    for (RowChange change : changes) {
+      if (change.key().bytes()[0] == RowFamily.GROUP_SETTINGS.getPrefix()) {
+        return encode(format, KIND_GROUP_UPDATE, changes);
+      }
+    }
+    return encode(format, KIND_CHANGES, changes);
   }
 
   /**
@@ -46,41 +56,40 @@ public final class EntryPayload {
    */
   static byte readKind(byte[] payload) throws IOException {
     if (payload.length < CHANGES_OFFSET
-        || !isKnownVersion(payload[0])
-        || (payload[1] != KIND_CHANGES && payload[1] != KIND_DIGEST_MARKER)) {
+        || !GroupFormat.isSupported(payload[0])
+        || payload[1] < KIND_CHANGES
+        || payload[1] > KIND_GROUP_UPDATE) {
       throw new IOException(
           "a log entry has the unknown header "
               + HexFormat.of().formatHex(payload, 0, Math.min(2, payload.length))
               + "; this build reads format versions up to "
-              + CHUNK_FORMAT_VERSION);
+              + GroupFormat.LATEST);
     }
     return payload[1];
   }
 
-  static boolean isKnownVersion(byte version) {
-    return version == BASE_FORMAT_VERSION || version == CHUNK_FORMAT_VERSION;
-  }
-
-  static byte readFormatVersion(byte[] payload) {
-    return payload[0];
+  static GroupFormat readHighestFormat(List<LogEntry> entries) {
+    int number = GroupFormat.INITIAL.number();
+    for (LogEntry entry : entries) {
+      if (entry instanceof DataEntry data && data.payload().length > 0) {
+        number = Math.max(number, data.payload()[0]);
+      }
+    }
+    return new GroupFormat(number);
   }
 
   static int readChangeCount(byte[] payload) {
     return ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).getInt(2);
   }
 
-  private static byte[] encode(byte kind, List<RowChange> changes) {
+  private static byte[] encode(GroupFormat format, byte kind, List<RowChange> changes) {
     int length = CHANGES_OFFSET;
-    byte version = BASE_FORMAT_VERSION;
     for (RowChange change : changes) {
       length += change.getEncodedSize();
-      if (change.tag() == TAG_PUT && change.key().bytes()[0] == RowFamily.CHUNK.getPrefix()) {
-        version = CHUNK_FORMAT_VERSION;
-      }
     }
     byte[] payload = new byte[length];
     ByteBuffer target = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
-    target.put(version).put(kind).putInt(changes.size());
+    target.put((byte) format.number()).put(kind).putInt(changes.size());
     for (RowChange change : changes) {
       change.encode(target);
     }

@@ -44,7 +44,7 @@ public final class MemoryRowStore implements RowStore {
   public void applyEntry(LogEntry entry) throws IOException {
     if (entry instanceof DataEntry data
         && data.payload().length > 0
-        && EntryPayload.readKind(data.payload()) == EntryPayload.KIND_CHANGES) {
+        && EntryPayload.readKind(data.payload()) != EntryPayload.KIND_DIGEST_MARKER) {
       rows = isShared ? new TreeMap<>(rows) : rows;
       isShared = false;
       ChangeReader changes = new ChangeReader(data.payload(), EntryPayload.CHANGES_OFFSET);

@@ -1,6 +1,9 @@
 package io.rejoindb.records.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.AppliedState;
@@ -115,9 +118,38 @@ public final class RocksStateStore implements StateStore, RowStore {
     if (endsWithMarker) {
       digests.addMarker(nextRow.state().position().index());
     }
+    boolean isGroupUpdated = false;
+    for (LogEntry entry : entries) {
+      isGroupUpdated |= hasKind(entry, EntryPayload.KIND_GROUP_UPDATE);
+    }
+    if (isGroupUpdated) {
+      // The next start then validates its configuration before it joins the group.
+      requestFlush();
+    }
+    validateRows(isGroupUpdated);
     appliedRow = nextRow;
     listener.onApplied();
     tuner.recordWrite(encoded.length);
+  }
+
+  void validateRows(boolean isGroupStateNew) throws IOException {
+    try {
+      listener.validateRows(getLatestRows(), isGroupStateNew);
+    } catch (StoreException failure) {
+      throw (IOException) requireNonNull(failure.getCause());
+    }
+  }
+
+  /** Sets the format of an empty store that no group replicates. */
+  void initializeFormat(GroupFormat format) throws RocksDBException {
+    appliedRow = new AppliedStateRow(format, AppliedState.EMPTY);
+    RowChange change = appliedRow.createChange();
+    database.put(writeOptions, change.key().bytes(), change.operand());
+    publishSequence(database.getLatestSequenceNumber());
+  }
+
+  public GroupFormat getFormat() {
+    return appliedRow.format();
   }
 
   private static byte[] encodeBatch(List<LogEntry> entries, RowChange lastChange)
@@ -126,7 +158,9 @@ public final class RocksStateStore implements StateStore, RowStore {
     int length = BATCH_HEADER_SIZE + lastChange.getEncodedSize();
     int changeCount = 1;
     for (LogEntry entry : entries) {
-      if (entry instanceof DataEntry data && hasKind(data, EntryPayload.KIND_CHANGES)) {
+      if (entry instanceof DataEntry data
+          && (hasKind(data, EntryPayload.KIND_CHANGES)
+              || hasKind(data, EntryPayload.KIND_GROUP_UPDATE))) {
         payloads.add(data.payload());
         length += data.payload().length - EntryPayload.CHANGES_OFFSET;
         changeCount += EntryPayload.readChangeCount(data.payload());

@@ -1,5 +1,7 @@
 package io.rejoindb.records.store;
 
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -43,9 +45,15 @@ public final class RocksStoreFactory implements StateStore.Factory {
 
   private final long blockCacheBytes;
   private final long maxRowCacheBytes;
+  private final GroupFormat emptyStoreFormat;
   private final StoreListener listener;
 
-  public RocksStoreFactory(long blockCacheBytes, long maxRowCacheBytes, StoreListener listener) {
+  public RocksStoreFactory(
+      long blockCacheBytes,
+      long maxRowCacheBytes,
+      GroupFormat emptyStoreFormat,
+      StoreListener listener) {
+    this.emptyStoreFormat = emptyStoreFormat;
     this.blockCacheBytes = blockCacheBytes;
     this.maxRowCacheBytes = maxRowCacheBytes;
     this.listener = listener;
@@ -53,7 +61,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
 
   /** Creates a factory for tools that open or verify a store but serve no clients from it. */
   public static RocksStoreFactory createOffline() {
-    return new RocksStoreFactory(VERIFY_CACHE_BYTES, 0, OFFLINE_LISTENER);
+    return new RocksStoreFactory(VERIFY_CACHE_BYTES, 0, GroupFormat.INITIAL, OFFLINE_LISTENER);
   }
 
   /** Does the one-time work of the first {@link #open} ahead of it. */
@@ -103,9 +111,14 @@ public final class RocksStoreFactory implements StateStore.Factory {
       options.addPacer();
       database = RocksDB.open(options.getOptions(), pathResolver.apply(directory).toString());
       AppliedStateRow state = AppliedStateRow.read(database, readOptions);
-      store =
+      RocksStateStore opened =
           new RocksStateStore(
               pathResolver, database, options, state, new RowCache(maxRowCacheBytes), listener);
+      if (state.state().equals(AppliedState.EMPTY) && !state.format().isAtLeast(emptyStoreFormat)) {
+        opened.initializeFormat(emptyStoreFormat);
+      }
+      opened.validateRows(true);
+      store = opened;
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     } finally {
@@ -146,6 +159,19 @@ public final class RocksStoreFactory implements StateStore.Factory {
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }
+  }
+
+  @Override
+  public GroupFormat readFormat(List<LogEntry> entries) {
+    return EntryPayload.readHighestFormat(entries);
+  }
+
+  @Override
+  public GroupFormat readFormat(Disk disk, String directory) throws IOException {
+    return AppliedStateRow.decodeFormat(
+        hasDatabase(disk, directory)
+            ? readRow((LocalDisk) disk, directory, AppliedStateRow.KEY)
+            : null);
   }
 
   /** Returns a row of the closed store in {@code directory}, which it does not modify. */

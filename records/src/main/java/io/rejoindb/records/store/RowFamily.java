@@ -12,6 +12,8 @@ public enum RowFamily {
   CHUNKED_FIELD('d'),
   /** One row for each field of a large hash. */
   FIELD('f'),
+  /** The group's replicated settings. */
+  GROUP_SETTINGS('g'),
   /** The keyspace's counters and clock. */
   METADATA('m'),
   /** One row for each key, ordered by slot and key. */

@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,7 +127,7 @@ public final class RowOverlay implements RowReader {
   }
 
   /** Closes the open entry and returns its payload, with only the last change to each row. */
-  public byte[] sealEntry() {
+  public byte[] sealEntry(GroupFormat format) {
     List<RowChange> changes = new ArrayList<>(openEntry.size());
     for (PendingRow row : openEntry) {
       row.replaced = null;
@@ -138,7 +139,7 @@ public final class RowOverlay implements RowReader {
     sealedBytes += openBytes;
     openEntry = new ArrayList<>();
     openBytes = 0;
-    return EntryPayload.encodeChanges(changes);
+    return EntryPayload.encodeChanges(format, changes);
   }
 
   /** Forgets the oldest sealed entry, which the store has applied. No entry may be open. */

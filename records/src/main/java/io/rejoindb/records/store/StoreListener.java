@@ -2,6 +2,14 @@ package io.rejoindb.records.store;
 
 /** Observes the stores that a {@link RocksStoreFactory} opens. */
 public interface StoreListener {
+  /**
+   * Called with the rows of a store before it opens, and before its applied index advances. An
+   * exception prevents that.
+   *
+   * @param isGroupStateNew whether the {@link GroupState} may differ from that of the last call
+   */
+  default void validateRows(RowReader rows, boolean isGroupStateNew) {}
+
   void onOpened(RocksStateStore store);
 
   /** The applied index has advanced. Called on the apply thread. */

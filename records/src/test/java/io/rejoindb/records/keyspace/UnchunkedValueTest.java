@@ -4,12 +4,17 @@ import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowOverlay;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +37,8 @@ class UnchunkedValueTest {
     History history = History.createInitial(new HistoryId(UUID.randomUUID()));
     keyspace =
         new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
+    GroupSettings settings = new GroupSettings(new ClusterDimensions(1, 3, 0), List.of(), 1);
+    keyspace.updateGroupState(new GroupState(GroupFormat.LATEST, settings));
   }
 
   @AfterEach

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
@@ -32,7 +33,7 @@ class FlushRequestTest {
     RocksOptions options = new RocksOptions(1 << 20);
     options.addPacer();
     database = RocksDB.open(options.getOptions(), directory.toString());
-    AppliedStateRow row = new AppliedStateRow(EntryPayload.BASE_FORMAT_VERSION, AppliedState.EMPTY);
+    AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
     store =
         new RocksStateStore(
             directory::resolve,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -40,7 +41,7 @@ class ResidentRowsTest {
     RocksOptions options = new RocksOptions(1 << 20);
     options.addPacer();
     database = RocksDB.open(options.getOptions(), directory.toString());
-    AppliedStateRow row = new AppliedStateRow(EntryPayload.BASE_FORMAT_VERSION, AppliedState.EMPTY);
+    AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
     store =
         new RocksStateStore(
             directory::resolve,
@@ -136,7 +137,8 @@ class ResidentRowsTest {
 
   private LogEntry applyChanges(List<RowChange> changes) throws IOException {
     LogPosition position = new LogPosition(new Term(1), store.getAppliedIndex().next());
-    LogEntry entry = new DataEntry(position, EntryPayload.encodeChanges(changes));
+    LogEntry entry =
+        new DataEntry(position, EntryPayload.encodeChanges(GroupFormat.LATEST, changes));
     store.apply(List.of(entry));
     return entry;
   }

@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +86,8 @@ class RowCacheTest {
   void keepsItsRowsAndTheirUpdatesWhileItGrows() {
     RowCache growing = new RowCache(64 << 20);
     growing.reset(true);
-    byte[] update = EntryPayload.encodeChanges(List.of(RowChange.put(KEY, NEW_VALUE)));
+    byte[] update =
+        EntryPayload.encodeChanges(GroupFormat.LATEST, List.of(RowChange.put(KEY, NEW_VALUE)));
     growing.offerValue(KEY, OLD_VALUE, 1, false);
     for (int id = 0; id < 40_000; id++) {
       growing.offerValue(createKey(id), new byte[1024], id + 1, true);
@@ -153,7 +155,7 @@ class RowCacheTest {
   }
 
   private void beginWrite(long sequence, RowChange... changes) {
-    byte[] payload = EntryPayload.encodeChanges(List.of(changes));
+    byte[] payload = EntryPayload.encodeChanges(GroupFormat.LATEST, List.of(changes));
     cache.beginWrite(new ChangeReader(payload, EntryPayload.CHANGES_OFFSET), sequence);
   }
 }

@@ -4,6 +4,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.util.List;
+import java.util.function.Function;
 
 /** The subcommands of {@code CLUSTER}. */
 final class ClusterCommands {
@@ -11,12 +12,9 @@ final class ClusterCommands {
 
   static List<LocalCommand> createCommands() {
     return List.of(
-        LocalCommand.create(
-            "cluster|slots", 2, (client, _) -> client.context.topologyReplies().getSlots()),
-        LocalCommand.create(
-            "cluster|shards", 2, (client, _) -> client.context.topologyReplies().getShards()),
-        LocalCommand.create(
-            "cluster|nodes", 2, (client, _) -> client.context.topologyReplies().getNodes()),
+        createTopologyCommand("cluster|slots", TopologyReplies::getSlots),
+        createTopologyCommand("cluster|shards", TopologyReplies::getShards),
+        createTopologyCommand("cluster|nodes", TopologyReplies::getNodes),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.context.topology())),
         LocalCommand.create(
@@ -27,6 +25,19 @@ final class ClusterCommands {
             "cluster|keyslot",
             3,
             (_, words) -> Reply.integer(HashSlots.computeSlot(words.getBytes(2)))));
+  }
+
+  /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
+  private static LocalCommand createTopologyCommand(
+      String name, Function<TopologyReplies, Reply> replyGetter) {
+    return LocalCommand.create(
+        name,
+        2,
+        (client, _) ->
+            client.context.replica().isLayoutValidated()
+                ? replyGetter.apply(client.context.topologyReplies())
+                : Reply.error(
+                    "NOTAPPLIED this replica has no data and knows no leader; ask another"));
   }
 
   /** The state is always ok: ioredis would give up the whole cluster for one group's election. */

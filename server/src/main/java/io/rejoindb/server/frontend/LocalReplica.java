@@ -17,6 +17,11 @@ public interface LocalReplica {
   /** Returns the highest position that this process knows to be committed. It never fails. */
   CompletableFuture<Optional<Watermark>> fetchWatermark();
 
+  /** Returns whether the configured layout was compared with the group's, and may be published. */
+  default boolean isLayoutValidated() {
+    return true;
+  }
+
   /** Returns why this process may know no leader, for an error message. */
   String describeState();
 }

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,13 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
     return node.callCore(group, Replica::getStatus)
         .thenApply(status -> Optional.ofNullable(status.findWatermark()))
         .exceptionally(_ -> Optional.empty());
+  }
+
+  /** A membership comes from a validated volume or a leader, and a leader has the same layout. */
+  @Override
+  public boolean isLayoutValidated() {
+    CoreView view = node.getView(group);
+    return view.membership() != null || view.leader() != null;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rejoindb.server.gossip;
 
 import io.netty.channel.EventLoop;
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
@@ -66,6 +67,19 @@ public final class Gossip implements OutsideWatermarks {
             stored ->
                 agent.getWatermarkStore().attachFile(file, stored, blockingExecutor, coreLoop),
             coreLoop);
+  }
+
+  /**
+   * Throws a {@link io.rejoindb.config.ConfigException} if the volume has a watermark of a group
+   * that the layout lacks. Before its settings are replicated, group 0 has no other evidence of a
+   * reduced group count, because its slot range only grows.
+   */
+  public static void validateGroupCount(Disk disk, ClusterDimensions dimensions) {
+    for (GroupWatermark stored : new WatermarkFile(disk).read()) {
+      if (stored.group().value() >= dimensions.groupCount()) {
+        throw dimensions.createMismatch("the volume has a watermark of group " + stored.group());
+      }
+    }
   }
 
   public GossipTraffic getTraffic() {

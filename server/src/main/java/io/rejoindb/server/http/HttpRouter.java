@@ -1,5 +1,7 @@
 package io.rejoindb.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rejoindb.admin.protocol.AdminAction;
@@ -133,6 +135,10 @@ final class HttpRouter {
     String outcome = "outcome unknown";
     try {
       RequestResult result = inspector.callCore(group, action::applyTo);
+      if (result.accepted() && action instanceof AdminAction.UpdateGroup update) {
+        requireNonNull(node.findRecordService())
+            .requestGroupUpdate(update.format(), update.tokenWindowMillis());
+      }
       outcome = (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
       return HttpResult.ofJson(result);
     } finally {

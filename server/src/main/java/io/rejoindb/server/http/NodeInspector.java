@@ -1,10 +1,15 @@
 package io.rejoindb.server.http;
 
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
@@ -47,7 +52,23 @@ final class NodeInspector {
                     progress.source(), progress.completedBytes(), progress.totalBytes()))
             .orElse(null);
     return new ProcessStatus(
-        node.getName(), convertPhase(state.phase()), state.reason(), cores, snapshotCopy);
+        node.getName(),
+        convertPhase(state.phase()),
+        state.reason(),
+        cores,
+        snapshotCopy,
+        getConfiguration());
+  }
+
+  private ProcessConfiguration getConfiguration() {
+    RecordService records = node.findRecordService();
+    GroupState applied = records == null ? null : records.findGroupState();
+    return new ProcessConfiguration(
+        GroupFormat.LATEST,
+        node.getConfig().getLayout().getDimensions(),
+        node.getConfig().get(Settings.TOKEN_WINDOW).toMillis(),
+        applied == null ? null : applied.format(),
+        applied == null ? null : applied.settings());
   }
 
   RecentEvents getEvents() {

@@ -3,6 +3,8 @@ package io.rejoindb.server.lifecycle;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
@@ -75,6 +77,7 @@ final class DataMember implements Member {
     records =
         new RecordService(
             createRecordOptions(node.getConfig()),
+            GroupSettings.fromConfig(node.getConfig(), group),
             port,
             failure -> StorageEvents.reportFailure(node, failure));
     node.setRecordService(records);
@@ -123,6 +126,13 @@ final class DataMember implements Member {
             StorageOptions.DEFAULT,
             node.getRandom(),
             node.getBlockingExecutor());
+    try {
+      Gossip.validateGroupCount(disk, node.getConfig().getLayout().getDimensions());
+    } catch (ConfigException mismatch) {
+      try (volume) {
+        throw mismatch;
+      }
+    }
     ThreadPriorities.lowerPrioritiesSoon();
     if (volume.getCorruptionFoundAtOpen() != null) {
       node.logEvent(LifecycleEvent.VOLUME_CORRUPT, volume.getCorruptionFoundAtOpen());

@@ -90,7 +90,9 @@ final class Node implements NodeHandle {
     ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
     byte[] secret = inputs.clusterSecret();
     security = inputs.security();
-    Credentials credentials = new Credentials(config.getClusterId(), self, secret, random);
+    Credentials credentials =
+        new Credentials(
+            config.getClusterId(), config.getLayout().getDimensions(), self, secret, random);
     eventLoop = startedLoop.join();
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
     network =

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -19,6 +20,9 @@ record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
     switch (failure) {
       case CorruptDataException _ ->
           node.getSignals().raise(new Signal.Rebuild(LifecycleEvent.VOLUME_CORRUPT, detail));
+      case ConfigException invalid ->
+          node.getSignals()
+              .raiseExit(ExitCode.INVALID_CONFIGURATION, String.valueOf(invalid.getMessage()));
       case IOException _ -> node.getSignals().raiseExit(ExitCode.VOLUME_FAILED, detail);
       default -> node.getSignals().raiseFailure(failure);
     }

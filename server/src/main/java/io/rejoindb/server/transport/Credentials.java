@@ -1,5 +1,6 @@
 package io.rejoindb.server.transport;
 
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.model.ClusterId;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -13,13 +14,20 @@ public final class Credentials {
   private static final String ALGORITHM = "HmacSHA256";
 
   private final ClusterId clusterId;
+  private final ClusterDimensions dimensions;
   private final ProcessInfo self;
   private final RandomGenerator random;
   private final Mac mac;
 
   /** Creates credentials whose nonces come from {@code random}, which must be unpredictable. */
-  public Credentials(ClusterId clusterId, ProcessInfo self, byte[] secret, RandomGenerator random) {
+  public Credentials(
+      ClusterId clusterId,
+      ClusterDimensions dimensions,
+      ProcessInfo self,
+      byte[] secret,
+      RandomGenerator random) {
     this.clusterId = clusterId;
+    this.dimensions = dimensions;
     this.self = self;
     this.random = random;
     this.mac = createMac(secret);
@@ -44,6 +52,10 @@ public final class Credentials {
 
   ClusterId getClusterId() {
     return clusterId;
+  }
+
+  ClusterDimensions getDimensions() {
+    return dimensions;
   }
 
   ProcessInfo getSelf() {

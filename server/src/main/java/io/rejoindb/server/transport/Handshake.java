@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
@@ -130,6 +131,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (!MessageDigest.isEqual(expectedProof, ByteBufUtil.getBytes(proof))) {
       throw new HandshakeException(Rejection.INVALID_PROOF);
     }
+    ClusterDimensions remoteDimensions = remote.hello().dimensions();
+    if (remoteDimensions != null && !remoteDimensions.equals(credentials.getDimensions())) {
+      throw new HandshakeException(Rejection.OTHER_LAYOUT);
+    }
     if (!initiator) {
       send(context, computeProof(context, false, local, remote));
     }
@@ -165,7 +170,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             credentials.getSelf(),
             recipient,
             credentials.drawNonce(),
-            PeerProtocol.LATEST);
+            PeerProtocol.LATEST,
+            credentials.getDimensions());
     ByteBuf frame = Unpooled.buffer();
     hello.encode(frame);
     sent = new Greeting(hello, ByteBufUtil.getBytes(frame));

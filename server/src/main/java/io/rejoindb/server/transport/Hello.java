@@ -1,10 +1,14 @@
 package io.rejoindb.server.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame in each direction.
@@ -12,6 +16,7 @@ import java.util.UUID;
  * @param recipient the name that the sender expects at the other end
  * @param nonce the sender's challenge, new for each connection
  * @param maxProtocol the highest version that the sender supports
+ * @param dimensions those of the sender's configuration; null in version 1
  */
 public record Hello(
     Purpose purpose,
@@ -19,7 +24,8 @@ public record Hello(
     ProcessInfo sender,
     MemberName recipient,
     UUID nonce,
-    PeerProtocol maxProtocol) {
+    PeerProtocol maxProtocol,
+    @Nullable ClusterDimensions dimensions) {
   /**
    * The lowest version that the sender supports. Version 1 rejects any other value in this field,
    * and ignores the bytes after the nonce, so {@code maxProtocol} is sent there.
@@ -37,6 +43,8 @@ public record Hello(
     WireFields.writeAddress(output, sender.address());
     WireFields.writeUuid(output, nonce);
     output.writeShort(maxProtocol.getNumber());
+    output.writeInt(requireNonNull(dimensions).groupCount());
+    output.writeByte(dimensions.groupSize()).writeByte(dimensions.witnessesPerGroup());
   }
 
   /**
@@ -64,7 +72,11 @@ public record Hello(
               ? PeerProtocol.fromNumber(
                   Math.min(frame.readUnsignedShort(), PeerProtocol.LATEST.getNumber()))
               : PeerProtocol.V1;
-      return new Hello(purpose, clusterId, sender, recipient, nonce, maxProtocol);
+      ClusterDimensions dimensions =
+          maxProtocol.isAtLeast(PeerProtocol.V2)
+              ? new ClusterDimensions(frame.readInt(), frame.readByte(), frame.readByte())
+              : null;
+      return new Hello(purpose, clusterId, sender, recipient, nonce, maxProtocol, dimensions);
     } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
       throw new HandshakeException(Rejection.MALFORMED_FRAME);
     }

@@ -10,7 +10,8 @@ public enum Rejection {
   OTHER_CLUSTER("the address belongs to a process of another cluster"),
   OTHER_MEMBER("the address belongs to a process of another member"),
   SAME_PROCESS("the address belongs to this process"),
-  INVALID_PROOF("the two processes have different cluster secrets");
+  INVALID_PROOF("the two processes have different cluster secrets"),
+  OTHER_LAYOUT("the two processes have different values under [cluster] in cluster.toml");
 
   private final String description;
 

@@ -107,7 +107,11 @@ class HandshakeFuzzTest {
           new ProcessInfo(new MemberName(name), UUID.randomUUID(), new Address("127.0.0.1", 7000));
       Credentials credentials =
           new Credentials(
-              TestProcess.CLUSTER, self, TestProcess.SECRET.getBytes(UTF_8), new SecureRandom());
+              TestProcess.CLUSTER,
+              TestProcess.DIMENSIONS,
+              self,
+              TestProcess.SECRET.getBytes(UTF_8),
+              new SecureRandom());
       handshake = new Handshake(credentials, TransportSecurity.PLAINTEXT, request);
       channel = new EmbeddedChannel(new FrameDecoder(), new LengthFieldPrepender(4), handshake);
     }

@@ -20,9 +20,17 @@ class HelloTest {
     UUID id = new UUID(1, 2);
     MemberName name = new MemberName("t-0-0");
     ProcessInfo sender = new ProcessInfo(name, id, new Address("127.0.0.1", 7000));
-    new Hello(Purpose.CONSENSUS, new ClusterId(id), sender, name, id, PeerProtocol.LATEST)
+    new Hello(
+            Purpose.CONSENSUS,
+            new ClusterId(id),
+            sender,
+            name,
+            id,
+            PeerProtocol.LATEST,
+            TestProcess.DIMENSIONS)
         .encode(frame);
-    versionOffset = frame.writerIndex() - Short.BYTES;
+    int dimensionsLength = Integer.BYTES + 2;
+    versionOffset = frame.writerIndex() - dimensionsLength - Short.BYTES;
   }
 
   @Test

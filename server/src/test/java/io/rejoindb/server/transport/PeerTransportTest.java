@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
@@ -83,6 +84,19 @@ class PeerTransportTest {
   void rejectsAnotherClusterWithTheSameNamesAndSecret() {
     Options options = createOptions(new ClusterId(UUID.randomUUID()), TestProcess.SECRET);
     assertRejected(options, "a", Rejection.OTHER_CLUSTER);
+  }
+
+  @Test
+  void rejectsAnotherLayout() {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    try (TestProcess initiator =
+        new TestProcess(
+            Options.createDefault("b"),
+            TestAddresses.assignAddress(),
+            new ClusterDimensions(3, 5, 1))) {
+      assertThatThrownBy(() -> connect(initiator, "a", acceptor.getInfo().address()))
+          .hasMessageContaining(Rejection.OTHER_LAYOUT.getDescription());
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rejoindb.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
+import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** The event loop and the listening peer transport of one simulated process. */
 public final class TestProcess implements AutoCloseable {
   public static final ClusterId CLUSTER = new ClusterId(UUID.randomUUID());
+  public static final ClusterDimensions DIMENSIONS = new ClusterDimensions(2, 5, 1);
   public static final String SECRET = "0123456789abcdef0123456789abcdef";
 
   /** Everything but the address. */
@@ -37,10 +39,18 @@ public final class TestProcess implements AutoCloseable {
   private final PeerTransport transport;
 
   public TestProcess(Options options, Address address) {
+    this(options, address, DIMENSIONS);
+  }
+
+  TestProcess(Options options, Address address, ClusterDimensions dimensions) {
     ProcessInfo self = new ProcessInfo(new MemberName(options.name()), UUID.randomUUID(), address);
     Credentials credentials =
         new Credentials(
-            options.cluster(), self, options.secret().getBytes(UTF_8), new SecureRandom());
+            options.cluster(),
+            dimensions,
+            self,
+            options.secret().getBytes(UTF_8),
+            new SecureRandom());
     transport =
         new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());
     transport

@@ -3,6 +3,7 @@ package io.rejoindb.storage.identity;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.storage.disk.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a newer version: magic, CRC-32C of the rest, length of the rest, version, body.
  *
  * @param sequence increases with each save
+ * @param format a build that does not support it must not modify the volume
  */
-record IdentityCopy(long sequence, Identity identity) {
-  /** The version of everything on a volume except the contents of the state store. */
-  static final int FORMAT_VERSION = 1;
+record IdentityCopy(long sequence, GroupFormat format, Identity identity) {
 
   static final int MAX_FILE_BYTES = 1 << 20;
 
@@ -29,7 +29,7 @@ record IdentityCopy(long sequence, Identity identity) {
   ByteBuffer encode(int paddingBytes) {
     int end = BODY_OFFSET + Encoder.computeSize(this, IdentityCopy::writeBody);
     ByteBuffer file = ByteBuffer.allocate(Math.ceilDiv(end, paddingBytes) * paddingBytes);
-    file.putLong(MAGIC).putInt(0).putInt(end - VERSION_OFFSET).putInt(FORMAT_VERSION);
+    file.putLong(MAGIC).putInt(0).putInt(end - VERSION_OFFSET).putInt(format.number());
     Encoder.encode(this, IdentityCopy::writeBody, file);
     file.putInt(
         CHECKSUM_OFFSET, Checksums.compute(file.slice(VERSION_OFFSET, end - VERSION_OFFSET)));
@@ -54,16 +54,18 @@ record IdentityCopy(long sequence, Identity identity) {
       return null;
     }
     int version = checked.getInt();
-    if (version != FORMAT_VERSION) {
+    if (!GroupFormat.isSupported(version)) {
       throw new VolumeRefusedException(
           "the volume has format version "
               + version
-              + ", and this build reads only version "
-              + FORMAT_VERSION,
+              + ", and this build reads versions up to "
+              + GroupFormat.LATEST,
           null);
     }
     try {
-      return Decoder.decode(checked, in -> new IdentityCopy(in.readLong(), Identity.read(in)));
+      return Decoder.decode(
+          checked,
+          in -> new IdentityCopy(in.readLong(), new GroupFormat(version), Identity.read(in)));
     } catch (MalformedDataException malformed) {
       return null;
     }

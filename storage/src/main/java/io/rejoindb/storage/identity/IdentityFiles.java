@@ -1,5 +1,6 @@
 package io.rejoindb.storage.identity;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.Disk.OpenMode;
 import io.rejoindb.storage.disk.DiskFile;
@@ -74,7 +75,7 @@ public final class IdentityFiles {
 
   /** Gives an empty volume its identity. A crash leaves it either empty or identified. */
   static IdentityFiles create(Disk disk, Identity identity, int blockSize) throws IOException {
-    IdentityCopy first = new IdentityCopy(1, identity);
+    IdentityCopy first = new IdentityCopy(1, GroupFormat.INITIAL, identity);
     writeCopy(disk, TEMPORARY_NAME, first, blockSize);
     disk.rename(TEMPORARY_NAME, COPY_NAMES.getFirst());
     return new IdentityFiles(disk, first, 1, List.of());
@@ -82,6 +83,10 @@ public final class IdentityFiles {
 
   public Identity getIdentity() {
     return latest.identity();
+  }
+
+  GroupFormat getFormat() {
+    return latest.format();
   }
 
   /** Returns the names of the copies that were missing or damaged when they were read. */
@@ -100,8 +105,8 @@ public final class IdentityFiles {
   }
 
   /** Durably replaces both copies. It may be repeated after a {@link DiskFullException}. */
-  void save(Identity identity, int blockSize) throws IOException {
-    IdentityCopy saved = new IdentityCopy(latest.sequence() + 1, identity);
+  void save(Identity identity, GroupFormat format, int blockSize) throws IOException {
+    IdentityCopy saved = new IdentityCopy(latest.sequence() + 1, format, identity);
     for (int i = 0; i < COPY_NAMES.size(); i++) {
       writeCopy(disk, COPY_NAMES.get(nextCopy), saved, blockSize);
       nextCopy = 1 - nextCopy;

@@ -3,6 +3,7 @@ package io.rejoindb.storage.identity;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
@@ -121,6 +122,22 @@ public final class VolumeRoot {
     save(new Identity(identity.owner(), identity.dataNumber(), true, state));
   }
 
+  /**
+   * Makes every build that lacks {@code format} refuse the volume. It precedes the first write in
+   * that format.
+   */
+  public void raiseFormat(GroupFormat format) throws IOException {
+    if (!GroupFormat.LATEST.isAtLeast(format)) {
+      throw new IOException(
+          "the group has format %s, and this build supports formats up to %s"
+              .formatted(format, GroupFormat.LATEST));
+    }
+    // Release 0.1.0 supports the earlier formats, but only under identity version 1.
+    if (format.isAtLeast(GroupFormat.GROUP_SETTINGS) && !files.getFormat().isAtLeast(format)) {
+      files.save(identity, format, blockSize);
+    }
+  }
+
   /** Atomically makes the staging directory, which is durable, the data directory. */
   public void switchToStagedData() throws IOException {
     checkInvariant(
@@ -172,7 +189,7 @@ public final class VolumeRoot {
   }
 
   private void save(Identity updated) throws IOException {
-    files.save(updated, blockSize);
+    files.save(updated, files.getFormat(), blockSize);
     identity = updated;
   }
 }

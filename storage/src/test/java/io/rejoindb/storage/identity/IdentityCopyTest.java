@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.storage.Fixtures;
 import io.rejoindb.storage.disk.Checksums;
 import java.io.IOException;
@@ -15,6 +16,7 @@ class IdentityCopyTest {
   private static final IdentityCopy COPY =
       new IdentityCopy(
           3,
+          GroupFormat.LATEST,
           new Identity(
               Fixtures.createOwner(4, 2),
               1,

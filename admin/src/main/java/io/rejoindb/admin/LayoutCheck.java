@@ -1,0 +1,53 @@
+package io.rejoindb.admin;
+
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Report;
+
+/** Compares the layout of a command's {@code cluster.toml} with that of each observed process. */
+final class LayoutCheck {
+  private LayoutCheck() {}
+
+  /**
+   * Returns {@code observation}, or a failure if the process's own file is the one that differs.
+   *
+   * @throws io.rejoindb.config.ConfigException if {@code layout} is not the cluster's
+   */
+  static Observation checkObservation(ClusterLayout layout, Observation observation) {
+    ProcessStatus status = observation.status();
+    if (status == null) {
+      return observation;
+    }
+    ClusterDimensions expected = layout.getDimensions();
+    ProcessConfiguration remote = status.configuration();
+    if (remote == null) {
+      // Release 0.1.0 reports no layout, but a witness lists its groups.
+      for (ProcessStatus.Core core : status.cores()) {
+        if (core.group().value() >= layout.groupCount() && isProven(core)) {
+          throw expected.createMismatch(status.name() + " is a member of group " + core.group());
+        }
+      }
+      return observation;
+    }
+    if (remote.dimensions().equals(expected)) {
+      return observation;
+    }
+    if (remote.groupSettings() != null || status.cores().stream().anyMatch(LayoutCheck::isProven)) {
+      throw expected.createMismatch(status.name() + " has " + remote.dimensions());
+    }
+    return new Observation(
+        observation.name(),
+        observation.address(),
+        null,
+        new StatusFailure(
+            StatusFailure.Kind.OTHER_LAYOUT, "its cluster.toml has " + remote.dimensions()));
+  }
+
+  private static boolean isProven(ProcessStatus.Core core) {
+    return core.status().report().has(Report.Flag.PROVEN);
+  }
+}

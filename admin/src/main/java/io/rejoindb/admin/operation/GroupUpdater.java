@@ -1,0 +1,156 @@
+package io.rejoindb.admin.operation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Seat;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Changes the replicated format and settings of every group. Each operation is idempotent. */
+public final class GroupUpdater {
+  private enum Mode {
+    INITIALIZE,
+    FINALIZE_UPGRADE,
+    APPLY_CONFIG
+  }
+
+  private final AdminClient client;
+  private final Mode mode;
+  private final long tokenWindowMillis;
+
+  private GroupUpdater(AdminClient client, Mode mode) {
+    this.client = client;
+    this.mode = mode;
+    this.tokenWindowMillis = client.getConfig().get(Settings.TOKEN_WINDOW).toMillis();
+  }
+
+  /**
+   * Activates the latest format in new groups. It waits for no member, since a witness may start
+   * later, and skips a group in which an earlier build runs.
+   */
+  static void initializeGroups(AdminClient client, Poller poller) {
+    new GroupUpdater(client, Mode.INITIALIZE).updateGroups(poller);
+  }
+
+  /**
+   * Activates the latest format in each group, once all its members, witnesses included, run a
+   * build that supports it.
+   *
+   * @throws AdminException at the timeout
+   */
+  public static void finalizeUpgrade(AdminClient client, Poller poller) {
+    new GroupUpdater(client, Mode.FINALIZE_UPGRADE).updateGroups(poller);
+  }
+
+  /**
+   * Gives each group the token window of the client's configuration.
+   *
+   * @throws AdminException at the timeout, or if a group has no replicated settings
+   */
+  public static void applyConfig(AdminClient client, Poller poller) {
+    new GroupUpdater(client, Mode.APPLY_CONFIG).updateGroups(poller);
+  }
+
+  private void updateGroups(Poller poller) {
+    List<GroupId> pendingGroups = client.getConfig().getLayout().getGroups();
+    while (true) {
+      Iterator<Optional<String>> results =
+          Parallel.map(client.observeGroups(pendingGroups), this::updateGroup).iterator();
+      TreeMap<GroupId, String> obstacles = new TreeMap<>();
+      pendingGroups.forEach(group -> results.next().ifPresent(text -> obstacles.put(group, text)));
+      if (obstacles.isEmpty()) {
+        return;
+      }
+      pendingGroups = List.copyOf(obstacles.keySet());
+      poller.waitFor(
+          StatusText.formatCount(obstacles.size(), "group")
+              + ": "
+              + StatusText.formatNames(new LinkedHashSet<>(obstacles.values())));
+    }
+  }
+
+  /** Sends the update if it is due. Returns why the group is not done, or nothing if it is. */
+  private Optional<String> updateGroup(GroupView view) {
+    GroupView.Responder leader = view.findLeader().orElse(null);
+    if (leader == null || view.findConfirmedCommitIndex().isEmpty()) {
+      return Optional.of("group " + view.group() + " has no leader with a majority");
+    }
+    if (mode == Mode.INITIALIZE
+        && view.getResponders().stream().anyMatch(process -> isOutdated(process.observation()))) {
+      return Optional.empty();
+    }
+    Optional<ProcessConfiguration> applied = leader.observation().findConfiguration();
+    GroupSettings settings = applied.map(ProcessConfiguration::groupSettings).orElse(null);
+    GroupFormat format =
+        applied.map(ProcessConfiguration::activeFormat).orElse(GroupFormat.INITIAL);
+    if (mode == Mode.APPLY_CONFIG) {
+      if (settings == null) {
+        throw new AdminException(
+            "group " + view.group() + " has no replicated settings; run finalize-upgrade first");
+      }
+      return settings.tokenWindowMillis() == tokenWindowMillis
+          ? Optional.empty()
+          : Optional.of(sendUpdate(view, leader, format, tokenWindowMillis));
+    }
+    if (format.isAtLeast(GroupFormat.LATEST)) {
+      return Optional.empty();
+    }
+    if (mode == Mode.FINALIZE_UPGRADE) {
+      for (Seat seat : view.getSeats()) {
+        Optional<String> obstacle = findObstacle(view, seat, settings == null);
+        if (obstacle.isPresent()) {
+          return obstacle.map(text -> seat.name() + " " + text);
+        }
+      }
+    }
+    return Optional.of(
+        sendUpdate(
+            view,
+            leader,
+            GroupFormat.LATEST,
+            settings == null ? tokenWindowMillis : settings.tokenWindowMillis()));
+  }
+
+  private Optional<String> findObstacle(GroupView view, Seat seat, boolean recordsSettings) {
+    if (seat.isAbsent() || view.findOccupant(seat).isEmpty()) {
+      return Optional.of("does not answer as an admitted member");
+    }
+    Observation observation = view.findOccupant(seat).orElseThrow().observation();
+    if (isOutdated(observation)) {
+      return Optional.of("runs a build without format " + GroupFormat.LATEST);
+    }
+    return observation
+        .findConfiguration()
+        .filter(local -> recordsSettings && local.tokenWindowMillis() != tokenWindowMillis)
+        .map(_ -> "has another records.token_window than " + client.getConfig().getFile());
+  }
+
+  private static boolean isOutdated(Observation observation) {
+    return !observation.findSupportedFormat().orElseThrow().isAtLeast(GroupFormat.LATEST);
+  }
+
+  private String sendUpdate(
+      GroupView view, GroupView.Responder leader, GroupFormat format, long windowMillis) {
+    LogPosition membershipPosition = requireNonNull(leader.core().membership()).position();
+    AdminAction update = new AdminAction.UpdateGroup(format, windowMillis, membershipPosition);
+    return "%s (%s)"
+        .formatted(leader.name(), client.send(leader.observation(), view.group(), update).detail());
+  }
+}

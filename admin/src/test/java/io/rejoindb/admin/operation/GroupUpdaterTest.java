@@ -1,0 +1,114 @@
+package io.rejoindb.admin.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupUpdaterTest {
+  private static final GroupId GROUP = new GroupId(0);
+  private static final long WINDOW_MILLIS = 600_000;
+
+  @TempDir Path directory;
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void upgradeEveryProcess() throws IOException {
+    cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.getProcesses(GROUP).forEach(process -> configureProcess(process, 1, WINDOW_MILLIS));
+  }
+
+  @Test
+  void finalizesOnceAndShowsTheFormat() {
+    assertThat(formatStatus()).contains("format 1)", "max format 3", "finalize-upgrade");
+    finalizeUpgrade(Duration.ofMinutes(1));
+    finalizeUpgrade(Duration.ofMinutes(1));
+    assertThat(cluster.sentActions).hasSize(1);
+    assertThat(formatStatus()).contains("format 3)").doesNotContain("finalize-upgrade");
+  }
+
+  /** Index 0 is the leader, and index 5 the witness. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void waitsForAnEarlierBuild(int processIndex) {
+    getProcess(processIndex).configuration = null;
+    assertFinalizationWaits(getProcess(processIndex).name + " runs a build without format 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void waitsForAStoppedMember(int processIndex) {
+    getProcess(processIndex).running = false;
+    assertFinalizationWaits(getProcess(processIndex).name + " does not answer");
+  }
+
+  @Test
+  void waitsForAProcessThatHoldsNoSeat() {
+    getProcess(3).restart();
+    assertFinalizationWaits("orders-0-3 does not answer as an admitted member");
+  }
+
+  @Test
+  void recordsNoTokenWindowOnWhichMembersDisagree() {
+    configureProcess(getProcess(3), 1, 2 * WINDOW_MILLIS);
+    assertFinalizationWaits("orders-0-3 has another records.token_window");
+  }
+
+  @Test
+  void recordsNoLayoutOnWhichMembersDisagree() {
+    getProcess(3).restart();
+    configureProcess(getProcess(3), 2, WINDOW_MILLIS);
+    assertThat(formatStatus()).contains("its cluster.toml has groups = 2");
+    assertFinalizationWaits("orders-0-3");
+  }
+
+  @Test
+  void applyConfigNeverStartsAFormat() {
+    assertThatThrownBy(
+            () -> GroupUpdater.applyConfig(cluster.client, FakeCluster.createPoller(Duration.ZERO)))
+        .hasMessageContaining("run finalize-upgrade first");
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  private void assertFinalizationWaits(String expectedReason) {
+    assertThatThrownBy(() -> finalizeUpgrade(Duration.ZERO)).hasMessageContaining(expectedReason);
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  private void finalizeUpgrade(Duration timeout) {
+    GroupUpdater.finalizeUpgrade(cluster.client, FakeCluster.createPoller(timeout));
+  }
+
+  private String formatStatus() {
+    return StatusText.formatCluster(cluster.client.getStatus(), "F", true);
+  }
+
+  private FakeProcess getProcess(int index) {
+    return List.copyOf(cluster.getProcesses(GROUP)).get(index);
+  }
+
+  private static void configureProcess(FakeProcess process, int groupCount, long windowMillis) {
+    process.configuration =
+        new ProcessConfiguration(
+            GroupFormat.LATEST,
+            new ClusterDimensions(groupCount, 5, 1),
+            windowMillis,
+            GroupFormat.INITIAL,
+            null);
+  }
+}

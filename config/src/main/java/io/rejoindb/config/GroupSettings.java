@@ -1,0 +1,29 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+
+/**
+ * The settings on which a group's answers depend. They are part of its replicated state.
+ *
+ * @param dimensions those with which the cluster was created
+ */
+public record GroupSettings(
+    ClusterDimensions dimensions, List<SlotRange> ownedSlots, long tokenWindowMillis) {
+  public GroupSettings {
+    ownedSlots = List.copyOf(ownedSlots);
+  }
+
+  /** Returns the settings that {@code config} gives {@code group}. */
+  public static GroupSettings fromConfig(ClusterConfig config, GroupId group) {
+    ClusterLayout layout = config.getLayout();
+    return new GroupSettings(
+        layout.getDimensions(),
+        List.of(layout.getSlotRange(group)),
+        config.get(Settings.TOKEN_WINDOW).toMillis());
+  }
+
+  public GroupSettings withTokenWindowMillis(long millis) {
+    return new GroupSettings(dimensions, ownedSlots, millis);
+  }
+}

@@ -1,0 +1,38 @@
+package io.rejoindb.consensus.model;
+
+/**
+ * A version of a group's log entries and stored rows. It rises only through a committed entry.
+ *
+ * @param number may exceed that of {@link #LATEST} in the status of a later build
+ */
+public record GroupFormat(int number) {
+  /** The format of an empty log, which every build reads. */
+  public static final GroupFormat INITIAL = new GroupFormat(1);
+
+  /** Large values are stored in chunks. The highest format of release 0.1.0. */
+  public static final GroupFormat CHUNKS = new GroupFormat(2);
+
+  /** The layout and the token window are replicated, and a volume's identity has the format. */
+  public static final GroupFormat GROUP_SETTINGS = new GroupFormat(3);
+
+  /** The highest format that this build supports. It supports all lower ones too. */
+  public static final GroupFormat LATEST = GROUP_SETTINGS;
+
+  /** Returns whether this build supports the format with {@code number}. */
+  public static boolean isSupported(int number) {
+    return number >= INITIAL.number && number <= LATEST.number;
+  }
+
+  public boolean isAtLeast(GroupFormat other) {
+    return number >= other.number;
+  }
+
+  public GroupFormat max(GroupFormat other) {
+    return isAtLeast(other) ? this : other;
+  }
+
+  @Override
+  public String toString() {
+    return Integer.toString(number);
+  }
+}

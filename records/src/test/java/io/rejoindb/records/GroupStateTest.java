@@ -1,0 +1,137 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.storage.AppliedState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Of two groups, group 0 owns the key {@code b} and group 1 the key {@code a}. */
+class GroupStateTest {
+  private static final String LARGE_VALUE = "x".repeat(2 * ChunkedValue.CHUNK_BYTES);
+  private static final long WINDOW_MILLIS = Duration.ofHours(1).toMillis();
+
+  @TempDir Path directory;
+
+  @Test
+  void largeValuesStartNoFormatAndAreChunkedOnlyAfterTheActivation() throws IOException {
+    try (TestReplica leader = openReplica("leader", 1).startServing()) {
+      TestConnection client = leader.connect();
+      client.call("SET a " + LARGE_VALUE);
+      client.call("APPEND a y");
+      client.call("HSET b f " + LARGE_VALUE);
+      assertThat(leader.countRows(RowFamily.CHUNK)).isZero();
+      assertThat(listFormats(leader)).containsOnly(1);
+
+      activateFormat(leader);
+      assertThat(client.call("GET a")).isEqualTo(LARGE_VALUE + "y");
+      assertThat(client.call("HGET b f")).isEqualTo(LARGE_VALUE);
+      client.call("SET a " + LARGE_VALUE);
+      client.call("SET c 1");
+      assertThat(leader.countRows(RowFamily.CHUNK)).isEqualTo(2);
+      assertThat(listFormats(leader)).isSorted().containsOnly(1, GroupFormat.LATEST.number());
+    }
+  }
+
+  @Test
+  void formatFollowsLogOrderAndIsLostWithAnUncommittedActivation() throws IOException {
+    try (TestReplica leader = openReplica("leader", 1).startServing()) {
+      leader.setCommitHeld(true);
+      leader.service.requestGroupUpdate(GroupFormat.LATEST, WINDOW_MILLIS);
+      TestReplica.waitUntil(() -> leader.getUncommittedCount() > 0);
+      leader.stopServing(ProposalCallback::onOutcomeUnknown);
+      leader.setCommitHeld(false);
+      TestConnection client = leader.startServing().connect();
+      client.call("SET a 1");
+      assertThat(listFormats(leader)).containsOnly(1);
+
+      leader.setApplyHeld(true);
+      leader.service.requestGroupUpdate(GroupFormat.LATEST, WINDOW_MILLIS);
+      client.call("SET a 2");
+      client.call("SET a 3");
+      assertThat(listFormats(leader)).endsWith(GroupFormat.LATEST.number());
+      assertThat(leader.service.findGroupState().format()).isEqualTo(GroupFormat.INITIAL);
+    }
+  }
+
+  @Test
+  void successorIgnoresItsOwnShorterTokenWindow() throws Exception {
+    TokenPolicy shortPolicy = new TokenPolicy(Duration.ofMillis(1), 1 << 20);
+    try (TestReplica leader = openReplica("leader", 1).startServing();
+        TestReplica successor =
+            new TestReplica(directory.resolve("successor"), shortPolicy, createSettings(1))) {
+      activateFormat(leader);
+      leader.connect().call("RJ.ONCE a token INCR a");
+      TestConnection client = successor.takeOverFrom(leader).connect();
+      for (int attempt = 0; attempt < 5; attempt++) {
+        Thread.sleep(3);
+        successor.timeMillis.addAndGet(3);
+        assertThat(client.call("RJ.ONCE a token INCR a")).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void anotherLayoutNeitherAppliesNorOpensReplicatedSettings() throws IOException {
+    try (TestReplica leader = openReplica("leader", 2).startServing()) {
+      activateFormat(leader);
+      assertCatchUpFails(leader, 1, "the group has groups = 2");
+    }
+    assertThatThrownBy(() -> openReplica("leader", 3)).hasMessageContaining("owns slots [0-8191]");
+  }
+
+  @Test
+  void storedKeysContradictAnotherLayoutBeforeTheActivation() throws IOException {
+    try (TestReplica leader = openReplica("leader", 1).startServing()) {
+      leader.connect().call("SET a 1");
+      assertCatchUpFails(leader, 2, "a key in slot 15495");
+    }
+    openReplica("leader", 1).close();
+    assertThatThrownBy(() -> openReplica("leader", 2)).hasMessageContaining("a key in slot 15495");
+  }
+
+  private void assertCatchUpFails(TestReplica leader, int groupCount, String expectedMessage)
+      throws IOException {
+    try (TestReplica follower = openReplica("follower", groupCount)) {
+      assertThatThrownBy(() -> follower.catchUpWith(leader))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining(expectedMessage);
+      assertThat(follower.store.getAppliedState()).isEqualTo(AppliedState.EMPTY);
+    }
+  }
+
+  private TestReplica openReplica(String name, int groupCount) throws IOException {
+    return new TestReplica(
+        directory.resolve(name), TokenPolicy.DEFAULT, createSettings(groupCount));
+  }
+
+  private static GroupSettings createSettings(int groupCount) {
+    ClusterLayout layout = new ClusterLayout("orders", groupCount, 3, 0);
+    return new GroupSettings(
+        layout.getDimensions(), List.of(layout.getSlotRange(new GroupId(0))), WINDOW_MILLIS);
+  }
+
+  private static void activateFormat(TestReplica leader) {
+    leader.service.requestGroupUpdate(GroupFormat.LATEST, WINDOW_MILLIS);
+    TestReplica.waitUntil(
+        () -> leader.service.findGroupState().format().equals(GroupFormat.LATEST));
+  }
+
+  private static List<Integer> listFormats(TestReplica replica) {
+    return replica.getLog().stream().map(entry -> (int) entry.payload()[0]).toList();
+  }
+}
