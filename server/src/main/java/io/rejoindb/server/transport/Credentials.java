@@ -62,8 +62,14 @@ public final class Credentials {
     return self;
   }
 
+  /**
+   * Returns 80 random bits after a prefix that decreases each second. The dialer's nonce is the
+   * connection id, and every version keeps the lowest id, so a replacement wins over a stalled
+   * connection.
+   */
   UUID drawNonce() {
-    return new UUID(random.nextLong(), random.nextLong());
+    long prefix = 0xFFFF_FFFFL & ~(System.currentTimeMillis() / 1000);
+    return new UUID(Long.MIN_VALUE | (prefix << 16) | random.nextInt(1 << 16), random.nextLong());
   }
 
   /** Returns a proof that is valid for one direction of one connection. */

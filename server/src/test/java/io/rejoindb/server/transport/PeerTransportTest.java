@@ -23,6 +23,7 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -42,6 +43,22 @@ class PeerTransportTest {
   void closeResources() throws Exception {
     for (AutoCloseable resource : resources) {
       resource.close();
+    }
+  }
+
+  @Test
+  void givesALaterConnectionALowerId() throws Exception {
+    try (TestProcess dialer = TestProcess.start(TestProcess.Options.createDefault("dialer"));
+        TestProcess target = TestProcess.start(TestProcess.Options.createDefault("target"))) {
+      List<UUID> ids = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        Thread.sleep(index == 10 ? 1100 : 0);
+        ids.add(
+            PeerTransport.getConnectionId(connect(dialer, "target", target.getInfo().address())));
+      }
+
+      assertThat(Collections.max(ids.subList(10, 20)))
+          .isLessThan(Collections.min(ids.subList(0, 10)));
     }
   }
 
