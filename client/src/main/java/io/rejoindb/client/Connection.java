@@ -60,9 +60,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(address.host(), address.port()),
             isLiteral ? Runnable::run : context.resources().getLookupExecutor())
-        .thenAcceptAsync(resolved -> connect(resolved, handshake), context.eventLoop());
+        .thenAcceptAsync(resolved -> connect(resolved, handshake), context.eventLoop())
+        .exceptionallyAsync(
+            failure -> {
+              close(failure);
+              return null;
+            },
+            context.eventLoop());
   }
 
+  @SuppressWarnings("deprecation") // Netty 4.1 lacks RECVBUF_ALLOCATOR.
   private void connect(InetSocketAddress resolved, List<byte[][]> handshake) {
     if (isClosed || resolved.isUnresolved()) {
       close(new IOException("cannot resolve the host of " + address));
@@ -73,7 +80,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             .group(context.eventLoop())
             .channel(context.resources().getChannelClass())
             .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
+                ChannelOption.RCVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(2048, 2048, MAX_READ_BYTES))
             .handler(this)
             .connect(resolved);

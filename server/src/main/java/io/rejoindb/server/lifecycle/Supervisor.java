@@ -126,7 +126,10 @@ final class Supervisor {
       }
       refusalReason = refuse.detail();
     } catch (VolumeLockedException locked) {
-      node.setState(Phase.WAITING_FOR_LOCK, LifecycleEvent.WAITING_FOR_LOCK, getMessage(locked));
+      node.setState(
+          Phase.WAITING_FOR_LOCK,
+          LifecycleEvent.WAITING_FOR_LOCK,
+          getMessage(locked) + "; " + LockAdvice.describeOwner(node, directory));
       listeners.onWaitingForLock();
       return RETRY_INTERVAL;
     } catch (DiskFullException full) {
