@@ -1,12 +1,14 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.config.TextFiles;
 import io.rejoindb.testbed.cluster.Directories;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,7 +38,11 @@ final class CreateAotCacheCommand implements Callable<Integer> {
         Files.createTempDirectory(
             Files.createDirectories(cacheFile.resolveSibling("")), "training");
     try {
-      Files.move(recordCache(directory), cacheFile, StandardCopyOption.ATOMIC_MOVE);
+      Path newFile = recordCache(directory);
+      // The training process has a replica's umask, but other users run the installation.
+      Files.setPosixFilePermissions(
+          newFile, PosixFilePermissions.fromString(TextFiles.WORLD_READABLE));
+      Files.move(newFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       return 0;
     } finally {
       Directories.deleteTree(directory);
