@@ -32,13 +32,14 @@ abstract class GroupUpdateCommand implements Callable<Integer> {
         "A group waits until all its members support the format. Earlier builds then refuse its volumes."
       })
   static final class FinalizeUpgradeCommand extends GroupUpdateCommand {
-    record Result(GroupFormat format) {}
+    record ActiveFormat(GroupFormat format) {}
 
     @Override
     public Integer call() {
       GroupUpdater.finalizeUpgrade(cluster.openClient(), report.createPoller(timeout));
       report.printReport(
-          new Result(GroupFormat.LATEST), "Every group has format " + GroupFormat.LATEST + ".");
+          new ActiveFormat(GroupFormat.LATEST),
+          "Every group has format " + GroupFormat.LATEST + ".");
       return 0;
     }
   }
@@ -48,14 +49,15 @@ abstract class GroupUpdateCommand implements Callable<Integer> {
       name = "apply-config",
       description = "Give every group the file's records.token_window, without a restart.")
   static final class ApplyConfigCommand extends GroupUpdateCommand {
-    record Result(String tokenWindow) {}
+    record ActiveSettings(String tokenWindow) {}
 
     @Override
     public Integer call() {
       AdminClient client = cluster.openClient();
       GroupUpdater.applyConfig(client, report.createPoller(timeout));
       String window = Quantities.formatDuration(client.getConfig().get(Settings.TOKEN_WINDOW));
-      report.printReport(new Result(window), "Every group has a token window of " + window + ".");
+      report.printReport(
+          new ActiveSettings(window), "Every group has a token window of " + window + ".");
       return 0;
     }
   }
