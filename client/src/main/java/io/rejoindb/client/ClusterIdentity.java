@@ -58,15 +58,16 @@ final class ClusterIdentity {
     return Arguments.encodeAll("RJ.SESSION", getClusterId().orElseThrow());
   }
 
-  /** Returns the {@code RJ.SESSION} request for a member of a group, with its watermark if any. */
-  byte[][] createSessionRequest(int groupId) {
+  /** Returns the handshake for a member of a group, with that group's watermark if there is one. */
+  List<byte[][]> createHandshake(int groupId) {
     Arguments request = new Arguments().addAll(createSessionRequest()).add(groupId);
     Watermark watermark = watermarks.get(groupId);
     if (watermark != null) {
       request.add(watermark.historyId());
       request.add(watermark.epoch()).add(watermark.commitIndex());
     }
-    return request.toArray();
+    // Concurrent calls have no order, so one refused write need not stop the others.
+    return List.of(request.toArray(), Arguments.encodeAll("CLIENT", "CAPA", "independent-writes"));
   }
 
   private void advanceWatermark(Watermark watermark) {

@@ -32,7 +32,7 @@ final class GroupConnections {
     Connection connection = leaderConnections.get(trafficClass);
     if (connection == null) {
       connection = new Connection(context, leader, this::onConnectionClosed);
-      connection.open(List.<byte[][]>of(context.identity().createSessionRequest(groupId)));
+      connection.open(context.identity().createHandshake(groupId));
       leaderConnections.put(trafficClass, connection);
       openConnections.add(connection);
     }

@@ -126,7 +126,7 @@ final class LeaderSearch {
   private void connect(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
     connections.put(address, connection);
-    connection.open(List.<byte[][]>of(context.identity().createSessionRequest(groupId)));
+    connection.open(context.identity().createHandshake(groupId));
     sendProbe(connection);
   }
 

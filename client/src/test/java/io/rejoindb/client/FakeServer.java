@@ -115,6 +115,7 @@ final class FakeServer implements AutoCloseable {
               Reply.bulk("history"),
               Reply.integer(1),
               Reply.integer(7));
+      case "CLIENT" -> Reply.OK;
       case "CLUSTER" -> describeSlots();
       case "EXISTS" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();
       default -> {

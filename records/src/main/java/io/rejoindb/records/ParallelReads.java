@@ -63,6 +63,10 @@ final class ParallelReads {
       try {
         requests.get(index).execute(keyspace);
         countReadBytes(keyspace.getReadBytes());
+        if (requests.get(index).isDeferred()) {
+          // It will see a later state, so the replies after it must not be kept.
+          stopAt(index + 1, null);
+        }
       } catch (UnloggedExpiryException _) {
         stopAt(index, null);
       } catch (RuntimeException cause) {

@@ -4,9 +4,9 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
- * The threads for reads that may block on the disk. They start on demand and end when idle. Scans
- * and prefetches have their own, so that they cannot hold up reads by key. A connection has one
- * task at most, which idle workers may join ({@link ParallelReads}).
+ * The threads for reads that may block on the disk. They start on demand and end when idle. Scans,
+ * streamed replies and prefetches have their own, so that they cannot hold up reads by key. A
+ * connection has one task at most, which idle workers may join ({@link ParallelReads}).
  */
 final class ReadWorkers {
   private static final int THREAD_COUNT =
@@ -15,6 +15,11 @@ final class ReadWorkers {
   private final ForkJoinPool lookupPool = createPool("read-worker", THREAD_COUNT);
   private final ForkJoinPool prefetchPool = createPool("prefetch-worker", 2 * THREAD_COUNT);
   private final ForkJoinPool scanPool = createPool("scan-worker", THREAD_COUNT / 2);
+  private final ForkJoinPool slicePool = createPool("reply-worker", THREAD_COUNT);
+
+  void executeSlice(Runnable task) {
+    slicePool.execute(task);
+  }
 
   void executePrefetch(Runnable task) {
     prefetchPool.execute(task);

@@ -16,7 +16,9 @@ import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.records.store.StoreException;
+import io.rejoindb.records.store.StoreLease;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
@@ -117,6 +119,29 @@ public final class RecordService {
   public RecordPipeline openPipeline(
       Executor connectionExecutor, RecordPipeline.Listener listener) {
     return new RecordPipeline(this, connectionExecutor, listener);
+  }
+
+  /**
+   * Runs {@code encoding}, which reads a slice of the streamed reply of {@code request}, on a
+   * thread that may wait for the disk. The result is false if the reply cannot be continued,
+   * because the store has closed or failed. The request must not be released before that result.
+   */
+  public CompletableFuture<Boolean> encodeSlice(Request request, Runnable encoding) {
+    SnapshotPin pin = requireNonNull(request.findPin(), "the reply is not streamed");
+    return CompletableFuture.supplyAsync(
+        () -> tryEncodeSlice(pin, encoding), readWorkers::executeSlice);
+  }
+
+  private boolean tryEncodeSlice(SnapshotPin pin, Runnable encoding) {
+    try (StoreLease lease = pin.tryLease()) {
+      if (lease != null) {
+        encoding.run();
+      }
+      return lease != null;
+    } catch (RuntimeException | Error failure) {
+      reportFailure(failure);
+      return false;
+    }
   }
 
   /** Confirms leadership and the commit index, for a caller that reads no record. */

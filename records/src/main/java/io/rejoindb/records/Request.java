@@ -6,7 +6,13 @@ import io.rejoindb.records.command.Command;
 import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.MemoryShortageException;
+import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RequestDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +25,8 @@ public final class Request {
   /** The slot of a request that has no key. */
   public static final int NO_SLOT = -1;
 
-  private static final int ARGUMENT_OVERHEAD_BYTES = 32;
+  private static final byte[][] NO_ARGUMENTS = {};
+  private static final Command RELEASED_COMMAND = Command.createInternal(_ -> Reply.NULL);
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** How a request ended. */
@@ -27,19 +34,36 @@ public final class Request {
     /** {@link #getReply} is the answer. It may be a NOTAPPLIED or UNKNOWNOUTCOME error. */
     REPLIED,
     /** Not applied, because this replica does not serve. The request may be submitted again. */
-    NOT_LEADER
+    NOT_LEADER,
+    /**
+     * Not applied, because its reply or that of an earlier request lacked memory. See {@link
+     * #reserveReplyMemory}.
+     */
+    DEFERRED
   }
 
-  private final Command command;
-  private final byte[][] arguments;
   private final int slot;
   private final long sizeBytes;
-  private final List<byte[]> largeValues;
+  private final boolean isWrite;
 
-  /** Written by the thread that executes the request, before it hands the request back. */
+  // Dropped on release, because a batch refers to its requests until all of them are done.
+  private Command command;
+  private byte[][] arguments;
+  private List<byte[]> largeValues;
+
+  private @Nullable RequestSequence sequence;
+  private long number;
+
+  // Written by the thread that executes the request, before it hands the request back.
   private @Nullable Reply reply;
+  private @Nullable ReplyResources resources;
+  private long missingReplyBytes;
 
   private @Nullable Outcome outcome;
+  private boolean isInFlight;
+
+  /** Is set if the request was released while in flight, and is then released on completion. */
+  private volatile @Nullable Reservation abandonedReservation;
 
   private Request(
       Command command, byte[][] arguments, int slot, long sizeBytes, List<byte[]> largeValues) {
@@ -48,6 +72,7 @@ public final class Request {
     this.slot = slot;
     this.sizeBytes = sizeBytes;
     this.largeValues = largeValues;
+    isWrite = command.isWrite();
   }
 
   /**
@@ -93,7 +118,7 @@ public final class Request {
             watchSet != null && watchSet.hasChanged(keyspace)
                 ? Reply.NULL_ARRAY
                 : Reply.array(queued.stream().map(each -> each.run(keyspace)).toList()));
-    return new Request(command, new byte[0][], slot, sizeBytes, largeValues);
+    return new Request(command, NO_ARGUMENTS, slot, sizeBytes, largeValues);
   }
 
   public int getSlot() {
@@ -102,7 +127,7 @@ public final class Request {
 
   /** Returns whether the request needs a log entry. That includes WATCH and EXEC. */
   public boolean isWrite() {
-    return command.isWrite();
+    return isWrite;
   }
 
   /** Returns roughly the memory that the request takes. */
@@ -124,9 +149,67 @@ public final class Request {
     return requireNonNull(outcome == Outcome.REPLIED ? reply : null, "the request has no reply");
   }
 
+  /** Returns whether the reply must be encoded through {@link RecordService#encodeSlice}. */
+  public boolean hasStreamedReply() {
+    return isDone() && findPin() != null;
+  }
+
+  /**
+   * Refuses a write that is not in flight if it is behind a refusal, and returns whether it did.
+   */
+  public boolean refuseIfBehindRefusal() {
+    Reply error = findEarlierRefusal();
+    if (error != null) {
+      completeWithError(error);
+    }
+    return error != null;
+  }
+
+  /**
+   * Returns whether the request must not be submitted before {@link #reserveReplyMemory} succeeds.
+   */
+  public boolean needsReplyMemory() {
+    return missingReplyBytes > 0;
+  }
+
+  /** Calls {@link Reservation#resizeOrWait} for the reply, which must be its connection's next. */
+  public boolean reserveReplyMemory(Runnable onAvailable) {
+    boolean isReserved =
+        requireNonNull(resources).getReservation().resizeOrWait(missingReplyBytes, onAvailable);
+    missingReplyBytes = isReserved ? 0 : missingReplyBytes;
+    return isReserved;
+  }
+
+  /**
+   * Frees the reply, the arguments and their {@code reservation}, once no other thread uses them.
+   */
+  public void release(Reservation reservation) {
+    if (isInFlight) {
+      abandonedReservation = reservation;
+      return;
+    }
+    discardReply();
+    command = RELEASED_COMMAND;
+    arguments = NO_ARGUMENTS;
+    largeValues = List.of();
+    reservation.release();
+  }
+
+  void attach(RequestSequence owner, long sequenceNumber, ReplyResources replyResources) {
+    sequence = owner;
+    number = sequenceNumber;
+    resources = replyResources;
+  }
+
+  @Nullable SnapshotPin findPin() {
+    return resources == null ? null : resources.findPin();
+  }
+
+  /** Any thread may call it, also during {@link #release}. */
   byte @Nullable [] findFirstKey() {
     int index = command.getKeyPositions().first();
-    return index == 0 ? null : arguments[index];
+    byte[][] words = arguments;
+    return index == 0 || index >= words.length ? null : words[index];
   }
 
   /** Returns the arguments to stage before the request is executed. */
@@ -138,24 +221,95 @@ public final class Request {
     return command.isScan();
   }
 
-  /** Computes the reply, which stays hidden until {@link #complete}. */
+  /**
+   * Computes the reply, which stays hidden until {@link #complete}, or else defers the request. A
+   * request that throws or is deferred may be executed again.
+   */
   void execute(KeyspaceReader keyspace) {
-    keyspace.beginRequest();
-    reply = run(keyspace);
+    reply = findEarlierRefusal();
+    keyspace.beginRequest(resources);
+    if (sequence == null || resources == null) {
+      reply = run(keyspace);
+    } else if (reply != null) {
+      resources.release();
+    } else if (sequence.isBehindDeferral(number) || (!isWrite && abandonedReservation != null)) {
+      discardReply();
+    } else {
+      executeWithinBudget(keyspace, sequence, resources);
+    }
   }
 
+  private void executeWithinBudget(
+      KeyspaceReader keyspace, RequestSequence owner, ReplyResources replyResources) {
+    replyResources.reset();
+    try {
+      reply = run(keyspace);
+      replyResources.finishReply(reply);
+      if (RequestSequence.isNotApplied(reply)) {
+        markRefused(reply);
+      }
+    } catch (MemoryShortageException shortage) {
+      if (keyspace instanceof KeyspaceWriter writer) {
+        writer.rollBackRequest();
+      }
+      discardReply();
+      missingReplyBytes = shortage.getRetryBytes();
+      owner.markDeferred(number);
+    }
+  }
+
+  /** Returns whether the last {@link #execute} computed no reply. */
+  boolean isDeferred() {
+    return reply == null;
+  }
+
+  /**
+   * Stops the later writes of the connection. The thread that refuses a request calls it at once.
+   */
+  void markRefused(Reply error) {
+    if (isWrite && sequence != null) {
+      sequence.markRefused(number, error);
+    }
+  }
+
+  /** Ends the request's flight. A deferred request turns {@code REPLIED} into {@code DEFERRED}. */
   void complete(Outcome result) {
-    outcome = result;
+    outcome = result == Outcome.REPLIED && isDeferred() ? Outcome.DEFERRED : result;
+    isInFlight = false;
+    Reservation reservation = abandonedReservation;
+    if (reservation != null) {
+      release(reservation);
+    } else if (outcome != Outcome.REPLIED) {
+      discardReply();
+    }
   }
 
-  void completeWithError(Reply error) {
+  /**
+   * Answers with {@code error}, which for a write also stops the later writes of its connection.
+   */
+  public void completeWithError(Reply error) {
+    markRefused(error);
+    discardReply();
     reply = error;
-    outcome = Outcome.REPLIED;
+    complete(Outcome.REPLIED);
   }
 
+  /** Starts the request's flight. */
   void reset() {
     reply = null;
     outcome = null;
+    isInFlight = true;
+  }
+
+  private @Nullable Reply findEarlierRefusal() {
+    return isWrite && sequence != null ? sequence.findRefusal(number) : null;
+  }
+
+  private void discardReply() {
+    reply = null;
+    if (resources != null) {
+      resources.release();
+    }
   }
 
   private Reply run(KeyspaceReader keyspace) {
@@ -166,10 +320,11 @@ public final class Request {
     }
   }
 
-  private static long computeSize(byte[][] arguments) {
+  /** Returns roughly the memory that a request with {@code arguments} takes. */
+  public static long computeSize(byte[][] arguments) {
     long size = REQUEST_OVERHEAD_BYTES;
     for (byte[] argument : arguments) {
-      size += ARGUMENT_OVERHEAD_BYTES + argument.length;
+      size += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
     }
     return size;
   }

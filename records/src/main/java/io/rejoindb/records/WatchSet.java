@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * reference to it, so dropping it is all that {@code UNWATCH} takes.
  */
 public final class WatchSet {
-  private static final int MAX_SIZE_BYTES = 4 << 20;
-  private static final int KEY_OVERHEAD_BYTES = 128;
+  public static final int MAX_SIZE_BYTES = 4 << 20;
+  public static final int KEY_OVERHEAD_BYTES = 128;
 
   private final Map<ByteBuffer, WatchedKey> keys = new HashMap<>();
   private long sizeBytes;
@@ -30,7 +30,7 @@ public final class WatchSet {
     if (creationLog == null) {
       creationLog = keyspace.getCreationLog();
     }
-    if (sizeBytes > MAX_SIZE_BYTES) {
+    if (sizeBytes + key.length > MAX_SIZE_BYTES) {
       isOverflowed = true;
       throw new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes");
     }

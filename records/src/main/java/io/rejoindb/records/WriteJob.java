@@ -34,6 +34,9 @@ record WriteJob(List<Request> requests, Listener listener, long sizeBytes, long 
   }
 
   void refuse(WriteResult result) {
+    if (result == WriteResult.OVERLOADED) {
+      requests.forEach(request -> request.markRefused(WriteResult.OVERLOAD_ERROR));
+    }
     listener.onResult(requests, result);
   }
 

@@ -11,7 +11,7 @@ enum WriteResult {
   OVERLOADED,
   UNKNOWN;
 
-  private static final Reply OVERLOAD_ERROR =
+  static final Reply OVERLOAD_ERROR =
       OverloadErrors.createError("the leader is overloaded; retry later");
   private static final Reply UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME leadership was lost before the write committed");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class FrameReader {
   private static final byte[] EMPTY = new byte[0];
 
   private final int preallocationLimit;
+  private final IntPredicate lineCapacityGate;
 
   private byte[] line = new byte[INITIAL_LINE_BYTES];
   private int lineLength;
@@ -28,9 +30,15 @@ final class FrameReader {
   /** Bytes consumed of the current payload, including its CRLF terminator. */
   private long payloadOffset;
 
-  /** A payload of up to {@code preallocationLimit} bytes is allocated whole at its first byte. */
-  FrameReader(int preallocationLimit) {
+  /**
+   * Creates a reader.
+   *
+   * @param preallocationLimit a payload of up to this size is allocated whole at its first byte
+   * @param lineCapacityGate says whether the buffer of a line may grow to the given size now
+   */
+  FrameReader(int preallocationLimit, IntPredicate lineCapacityGate) {
     this.preallocationLimit = preallocationLimit;
+    this.lineCapacityGate = lineCapacityGate;
   }
 
   /** Consumes input up to the next LF, and returns whether the line is complete. */
@@ -58,8 +66,9 @@ final class FrameReader {
         isLineComplete = true;
         return true;
       }
-      if (lineLength == line.length) {
-        growLine();
+      if (lineLength == line.length && !tryGrowLine()) {
+        in.readerIndex(index);
+        return false;
       }
       line[lineLength++] = value;
     }
@@ -67,11 +76,27 @@ final class FrameReader {
     return false;
   }
 
-  private void growLine() {
+  private boolean tryGrowLine() {
     if (lineLength >= MAX_LINE_BYTES) {
       throw new RespProtocolException("line exceeds " + MAX_LINE_BYTES + " bytes");
     }
+    if (!lineCapacityGate.test(lineLength * 2)) {
+      return false;
+    }
     line = Arrays.copyOf(line, lineLength * 2);
+    return true;
+  }
+
+  boolean hasPartialLine() {
+    return lineLength > 0 && !isLineComplete;
+  }
+
+  /** Forgets the complete line, and frees its buffer if that has grown. */
+  void releaseLine() {
+    lineLength = 0;
+    if (line.length > INITIAL_LINE_BYTES) {
+      line = new byte[INITIAL_LINE_BYTES];
+    }
   }
 
   /** Returns the first byte of the line, or 0 if it is empty. */
@@ -128,6 +153,11 @@ final class FrameReader {
     byte[] result = payload;
     payload = EMPTY;
     return result;
+  }
+
+  /** Frees the partial payload, whose rest must then be skipped. */
+  void releasePayload() {
+    payload = EMPTY;
   }
 
   /** Discards a payload, and returns whether {@code length} bytes and a CRLF have arrived. */

@@ -3,8 +3,6 @@ package io.rejoindb.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,16 +77,75 @@ public sealed interface Reply {
 
   /** Returns {@code reply} encoded in advance, for a large reply that is sent many times. */
   static Reply preEncode(Reply reply) {
-    byte[] resp2 = encodeToBytes(reply, RespVersion.RESP2);
-    byte[] resp3 = encodeToBytes(reply, RespVersion.RESP3);
+    byte[] resp2 = RespEncoder.encodeToBytes(reply, RespVersion.RESP2);
+    byte[] resp3 = RespEncoder.encodeToBytes(reply, RespVersion.RESP3);
     return new PreEncoded(resp2, Arrays.equals(resp2, resp3) ? resp2 : resp3);
   }
 
   /** The encodings of another reply. A decoder never returns this type. */
   record PreEncoded(byte[] resp2, byte[] resp3) implements Reply {
+    public byte[] getBytes(RespVersion version) {
+      return version == RespVersion.RESP3 ? resp3 : resp2;
+    }
+
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      out.writeBytes(version == RespVersion.RESP3 ? resp3 : resp2);
+      out.writeBytes(getBytes(version));
+    }
+  }
+
+  /** The content of a {@link StreamedBulk}. */
+  interface ByteSource {
+    /** Appends the {@code count} bytes from {@code offset} on to {@code out}. */
+    void writeRange(ByteBuf out, int offset, int count);
+  }
+
+  /** The elements of a {@link StreamedAggregate}, which can be read once. */
+  interface ElementSource {
+    /** Returns the next element, which is streamed if it is much larger than {@code roomBytes}. */
+    Reply readElement(int roomBytes);
+
+    /** Frees what was opened for reading, because the next read may come late or never. */
+    default void suspend() {}
+  }
+
+  /** A bulk string that is read while it is encoded. A decoder never returns this type. */
+  record StreamedBulk(int length, ByteSource source) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      RespEncoder.writeBulkHeader(out, length);
+      source.writeRange(out, 0, length);
+      RespEncoder.writeBulkTerminator(out);
+    }
+  }
+
+  /**
+   * An array or a map of {@code firstElements}, and then of {@code streamedCount} elements (at
+   * least one) that are read while it is encoded. A decoder never returns this type.
+   */
+  record StreamedAggregate(
+      boolean isMap, List<Reply> firstElements, long streamedCount, ElementSource source)
+      implements Reply {
+    public void writeHeader(ByteBuf out, RespVersion version) {
+      long elementCount = firstElements.size() + streamedCount;
+      if (isMap) {
+        RespEncoder.writeMapHeader(out, elementCount / 2, version);
+      } else {
+        RespEncoder.writeHeader(out, '*', elementCount);
+      }
+    }
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      writeHeader(out, version);
+      encodeElements(out, version, firstElements);
+      try {
+        for (long index = 0; index < streamedCount; index++) {
+          source.readElement(Integer.MAX_VALUE).encode(out, version);
+        }
+      } finally {
+        source.suspend();
+      }
     }
   }
 
@@ -240,12 +297,6 @@ public sealed interface Reply {
       RespEncoder.writeMapHeader(out, keysAndValues.size() / 2, version);
       encodeElements(out, version, keysAndValues);
     }
-  }
-
-  private static byte[] encodeToBytes(Reply reply, RespVersion version) {
-    ByteBuf out = Unpooled.buffer();
-    reply.encode(out, version);
-    return ByteBufUtil.getBytes(out);
   }
 
   private static void encodeElements(ByteBuf out, RespVersion version, List<Reply> elements) {

@@ -29,7 +29,7 @@ public final class ReplyDecoder {
     }
   }
 
-  private final FrameReader reader = new FrameReader(MAX_VALUE_BYTES);
+  private final FrameReader reader = new FrameReader(MAX_VALUE_BYTES, bytes -> true);
   private final ArrayDeque<Aggregate> openAggregates = new ArrayDeque<>();
   private int payloadLength = NO_LENGTH;
 

@@ -2,6 +2,7 @@ package io.rejoindb.resp;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +11,18 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class RequestDecoder {
+  /** Roughly the heap that an argument takes beyond its content. */
+  public static final int ARGUMENT_OVERHEAD_BYTES = 32;
+
+  /** A line is copied once, and an inline command has up to one argument for every two bytes. */
+  private static final int HEAP_BYTES_PER_LINE_BYTE = 2 + ARGUMENT_OVERHEAD_BYTES / 2;
+
   private static final int INITIAL_ARGUMENT_CAPACITY = 64;
   private static final long NO_LENGTH = -1;
   private static final byte[][] NO_ARGUMENTS = new byte[0][];
 
-  private final FrameReader reader = new FrameReader(/* preallocationLimit= */ 0);
+  private final FrameReader reader = new FrameReader(/* preallocationLimit= */ 0, this::tryReserve);
+  private final LongPredicate memoryGate;
   private RequestLimits limits;
 
   private byte[][] arguments = NO_ARGUMENTS;
@@ -25,7 +33,17 @@ public final class RequestDecoder {
   private boolean isDiscarding;
 
   public RequestDecoder(RequestLimits limits) {
+    this(limits, bytes -> true);
+  }
+
+  /**
+   * Creates a decoder that asks {@code memoryGate}, before it allocates, whether the current
+   * request may take the given number of bytes in total. After a refusal, the next {@link #decode}
+   * asks again.
+   */
+  public RequestDecoder(RequestLimits limits, LongPredicate memoryGate) {
     this.limits = limits;
+    this.memoryGate = memoryGate;
   }
 
   /** Replaces the limits, for example after authentication. */
@@ -33,14 +51,24 @@ public final class RequestDecoder {
     this.limits = limits;
   }
 
-  /** Returns the declared size of the arguments of the incomplete request, or 0 if none is held. */
-  public long getPendingBytes() {
-    return remainingArgumentCount == 0 || isDiscarding ? 0 : requestBytes;
+  /** Returns whether the input so far ends inside a request. */
+  public boolean hasPartialRequest() {
+    return remainingArgumentCount > 0 || reader.hasPartialLine();
+  }
+
+  /**
+   * Drops the partial request and skips its rest. Returns false if it is inside a line, which
+   * cannot be skipped.
+   */
+  public boolean tryDiscardRequest() {
+    startDiscarding();
+    return !reader.hasPartialLine();
   }
 
   /**
    * Returns the arguments of the next request (at least one), or null after consuming all of {@code
-   * in} without completing a request.
+   * in} without completing a request. It also returns null, with bytes left in {@code in}, if the
+   * memory gate refuses.
    *
    * @throws RequestTooLargeException once per oversized request, as soon as a header shows it;
    *     decoding can continue
@@ -48,8 +76,9 @@ public final class RequestDecoder {
    */
   public byte @Nullable [][] decode(ByteBuf in) {
     while (in.isReadable()) {
+      int startIndex = in.readerIndex();
       byte[][] request = remainingArgumentCount == 0 ? readRequestStart(in) : readArgument(in);
-      if (request != null) {
+      if (request != null || in.readerIndex() == startIndex) {
         return request;
       }
     }
@@ -62,10 +91,12 @@ public final class RequestDecoder {
     }
     if (reader.getLineType() != '*') {
       byte[][] words = InlineCommandParser.parseArguments(reader.copyLine());
+      reader.releaseLine();
       return words.length == 0 ? null : words;
     }
     // Valkey ignores arrays with a count of zero or less.
     remainingArgumentCount = Math.max(0, reader.parseLineNumber("multibulk length"));
+    reader.releaseLine();
     argumentCount = 0;
     requestBytes = 0;
     isDiscarding = false;
@@ -84,7 +115,8 @@ public final class RequestDecoder {
       }
       return null;
     }
-    byte[] argument = reader.readPayload(in, (int) argumentLength);
+    byte[] argument =
+        in.isReadable() && tryReserve(0) ? reader.readPayload(in, (int) argumentLength) : null;
     if (argument == null) {
       return null;
     }
@@ -110,6 +142,7 @@ public final class RequestDecoder {
       throw new RespProtocolException("expected '$', got '" + reader.getLineType() + "'");
     }
     argumentLength = reader.parseLineNumber("bulk length");
+    reader.releaseLine();
     if (argumentLength < 0) {
       throw new RespProtocolException("invalid bulk length");
     }
@@ -128,9 +161,23 @@ public final class RequestDecoder {
 
   private void checkLimit(String quantity, long value, int limit) {
     if (value > limit) {
-      isDiscarding = true;
-      arguments = NO_ARGUMENTS;
+      startDiscarding();
       throw new RequestTooLargeException(quantity + " " + value + " exceeds the limit of " + limit);
     }
+  }
+
+  private void startDiscarding() {
+    isDiscarding = true;
+    arguments = NO_ARGUMENTS;
+    reader.releasePayload();
+  }
+
+  /** Asks for the declared size of the request so far, and for a line of {@code lineBytes}. */
+  private boolean tryReserve(int lineBytes) {
+    long argumentBytes =
+        remainingArgumentCount == 0 || isDiscarding
+            ? 0
+            : requestBytes + (argumentCount + remainingArgumentCount) * ARGUMENT_OVERHEAD_BYTES;
+    return memoryGate.test(argumentBytes + (long) lineBytes * HEAP_BYTES_PER_LINE_BYTE);
   }
 }

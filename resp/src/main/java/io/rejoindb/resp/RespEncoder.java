@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 
 /** Writes RESP frames. For whole replies, see {@link Reply#encode}. */
 public final class RespEncoder {
@@ -25,7 +26,7 @@ public final class RespEncoder {
   }
 
   /** Appends the header of a map. The caller appends {@code pairCount} keys and values next. */
-  public static void writeMapHeader(ByteBuf out, int pairCount, RespVersion version) {
+  public static void writeMapHeader(ByteBuf out, long pairCount, RespVersion version) {
     boolean isResp3 = version == RespVersion.RESP3;
     writeHeader(out, isResp3 ? '%' : '*', isResp3 ? pairCount : 2L * pairCount);
   }
@@ -50,6 +51,12 @@ public final class RespEncoder {
     out.ensureWritable(length + 2);
     out.writeBytes(bytes, offset, length);
     writeBulkTerminator(out);
+  }
+
+  public static byte[] encodeToBytes(Reply reply, RespVersion version) {
+    ByteBuf out = Unpooled.buffer();
+    reply.encode(out, version);
+    return ByteBufUtil.getBytes(out);
   }
 
   static void writeLine(ByteBuf out, char type, String text) {

@@ -137,4 +137,33 @@ class RequestDecoderTest {
       return outcome.append("[too large]");
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*2\r\n$4\r\nECHO\r\n$5000\r\n", "ECHO "})
+  void stopsWhileTheMemoryGateRefusesAndThenContinues(String prefix) {
+    long[] limitBytes = {4_000};
+    RequestDecoder decoder =
+        new RequestDecoder(RequestLimits.DEFAULT, bytes -> bytes <= limitBytes[0]);
+    ByteBuf in = Unpooled.copiedBuffer(prefix + "x".repeat(5_000) + "\r\n", ISO_8859_1);
+
+    assertThat(decoder.decode(in)).isNull();
+    assertThat(in.readableBytes()).isGreaterThan(4_000);
+    assertThat(decoder.hasPartialRequest()).isTrue();
+
+    limitBytes[0] = 1 << 20;
+    assertThat(decoder.decode(in)[1]).asString().isEqualTo("x".repeat(5_000));
+    assertThat(decoder.hasPartialRequest()).isFalse();
+  }
+
+  @Test
+  void asksForTheOverheadOfEmptyArguments() {
+    RequestDecoder decoder = new RequestDecoder(RequestLimits.DEFAULT, bytes -> bytes < 1 << 20);
+    ByteBuf in =
+        Unpooled.copiedBuffer(
+            "*100000\r\n" + "$0\r\n\r\n".repeat(100_000) + "PING\r\n", ISO_8859_1);
+
+    assertThat(decoder.decode(in)).isNull();
+    assertThat(decoder.tryDiscardRequest()).isTrue();
+    assertThat(decoder.decode(in)[0]).asString().isEqualTo("PING");
+  }
 }

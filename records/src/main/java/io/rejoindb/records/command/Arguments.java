@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.RecordLimits;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** The words of one command. Index 0 is its name. Parse failures throw Valkey's errors. */
@@ -24,6 +26,10 @@ record Arguments(String commandName, byte[][] words) {
       throw createSyntaxError();
     }
     return words[index];
+  }
+
+  List<byte[]> getWordsFrom(int startIndex) {
+    return Arrays.asList(words).subList(startIndex, words.length);
   }
 
   /** Returns the start of a word, for an error message. */

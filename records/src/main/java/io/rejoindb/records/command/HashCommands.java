@@ -3,13 +3,12 @@ package io.rejoindb.records.command;
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashEditor;
-import io.rejoindb.records.keyspace.HashReader;
+import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The commands on named fields of a hash. */
 final class HashCommands {
@@ -18,7 +17,7 @@ final class HashCommands {
   static List<Command> createCommands() {
     KeyPositions key = KeyPositions.FIRST;
     return new CommandGroup("hash")
-        .addRead("hget", 3, key, (keyspace, arguments) -> Reply.bulk(getField(keyspace, arguments)))
+        .addRead("hget", 3, key, HashCommands::executeHget)
         .addRead("hmget", -3, key, HashCommands::executeHmget)
         .addRead("hexists", 3, key, HashCommands::executeHexists)
         .addRead("hstrlen", 3, key, HashCommands::executeHstrlen)
@@ -33,26 +32,26 @@ final class HashCommands {
         .getCommands();
   }
 
-  private static byte @Nullable [] getField(KeyspaceReader keyspace, Arguments arguments) {
-    return keyspace.openHash(arguments.getKey()).getValue(arguments.getBytes(2));
+  private static int getValueLength(KeyspaceReader keyspace, Arguments arguments) {
+    return keyspace.openHash(arguments.getKey()).getValueLength(arguments.getBytes(2));
+  }
+
+  private static Reply executeHget(KeyspaceReader keyspace, Arguments arguments) {
+    return HashReplies.readField(
+        keyspace, keyspace.openHash(arguments.getKey()), arguments.getBytes(2));
   }
 
   private static Reply executeHmget(KeyspaceReader keyspace, Arguments arguments) {
-    HashReader hash = keyspace.openHash(arguments.getKey());
-    List<Reply> values = new ArrayList<>(arguments.getCount() - 2);
-    for (int index = 2; index < arguments.getCount(); index++) {
-      values.add(Reply.bulk(hash.getValue(arguments.getBytes(index))));
-    }
-    return Reply.array(values);
+    return HashReplies.readFields(
+        keyspace, keyspace.findHash(arguments.getKey()), arguments.getWordsFrom(2));
   }
 
   private static Reply executeHexists(KeyspaceReader keyspace, Arguments arguments) {
-    return Replies.ofBoolean(getField(keyspace, arguments) != null);
+    return Replies.ofBoolean(getValueLength(keyspace, arguments) >= 0);
   }
 
   private static Reply executeHstrlen(KeyspaceReader keyspace, Arguments arguments) {
-    byte[] value = getField(keyspace, arguments);
-    return Reply.integer(value == null ? 0 : value.length);
+    return Reply.integer(Math.max(0, getValueLength(keyspace, arguments)));
   }
 
   private static Reply executeHlen(KeyspaceReader keyspace, Arguments arguments) {
@@ -76,7 +75,7 @@ final class HashCommands {
   }
 
   private static Reply executeHsetnx(KeyspaceWriter keyspace, Arguments arguments) {
-    return getField(keyspace, arguments) == null
+    return getValueLength(keyspace, arguments) < 0
         ? executeHset(keyspace, arguments)
         : Replies.ofBoolean(false);
   }
@@ -102,7 +101,7 @@ final class HashCommands {
     HashEditor hash = keyspace.editHash(arguments.getKey());
     List<Reply> values = new ArrayList<>();
     for (int index = 4; index < arguments.getCount(); index++) {
-      values.add(Reply.bulk(hash.getValue(arguments.getBytes(index))));
+      values.add(HashReplies.readField(keyspace, hash, arguments.getBytes(index)));
       hash.removeField(arguments.getBytes(index));
     }
     hash.save();

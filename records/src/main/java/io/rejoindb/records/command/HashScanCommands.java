@@ -4,13 +4,14 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashField;
 import io.rejoindb.records.keyspace.HashReader;
+import io.rejoindb.records.keyspace.HashReplies;
+import io.rejoindb.records.keyspace.HashReplies.Content;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 
 /** The commands that list the fields of a hash. */
 final class HashScanCommands {
@@ -25,26 +26,17 @@ final class HashScanCommands {
   static List<Command> createCommands() {
     KeyPositions key = KeyPositions.FIRST;
     return new CommandGroup("hash")
-        .addRead("hgetall", 2, key, HashScanCommands::executeHgetall)
-        .addRead("hkeys", 2, key, createListHandler(HashField::name))
-        .addRead("hvals", 2, key, createListHandler(HashField::value))
+        .addRead("hgetall", 2, key, createListHandler(Content.NAMES_AND_VALUES))
+        .addRead("hkeys", 2, key, createListHandler(Content.NAMES))
+        .addRead("hvals", 2, key, createListHandler(Content.VALUES))
         .addScan("hscan", -3, key, HashScanCommands::executeHscan)
         .addScan(HRANDFIELD, -2, key, HashScanCommands::executeHrandfield)
         .getCommands();
   }
 
-  private static Reply executeHgetall(KeyspaceReader keyspace, Arguments arguments) {
-    return Reply.map(Replies.flattenFields(keyspace.openHash(arguments.getKey()).readAllFields()));
-  }
-
-  private static Command.Handler<KeyspaceReader> createListHandler(
-      Function<HashField, byte[]> selector) {
+  private static Command.Handler<KeyspaceReader> createListHandler(Content content) {
     return (keyspace, arguments) ->
-        listFields(keyspace.openHash(arguments.getKey()).readAllFields(), selector);
-  }
-
-  private static Reply listFields(List<HashField> fields, Function<HashField, byte[]> selector) {
-    return Reply.array(fields.stream().map(field -> Reply.bulk(selector.apply(field))).toList());
+        HashReplies.listFields(keyspace, keyspace.findHash(arguments.getKey()), content);
   }
 
   private static Reply executeHscan(KeyspaceReader keyspace, Arguments arguments) {
@@ -90,7 +82,7 @@ final class HashScanCommands {
     List<HashField> fields = pickFields(keyspace, arguments.getKey(), count);
     return withValues
         ? new Reply.Pairs(Replies.flattenFields(fields))
-        : listFields(fields, HashField::name);
+        : Reply.array(fields.stream().map(field -> Reply.bulk(field.name())).toList());
   }
 
   /** Picks {@code count} distinct fields, or minus {@code count} fields with repetition. */

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.ValueReplies;
+import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
@@ -33,7 +36,7 @@ final class RecordCommands {
   }
 
   private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {
-    StoredRecord record = keyspace.findRecord(arguments.getKey());
+    StoredRecord record = keyspace.peekRecord(arguments.getKey());
     return record == null
         ? Reply.NULL
         : Reply.array(Reply.integer(record.getVersion()), readValue(keyspace, record));
@@ -85,7 +88,9 @@ final class RecordCommands {
           return Reply.array(lastKey, Reply.array(rows));
         }
         StoredRecord record = records.readBody(header);
-        lastKey = Reply.bulk(record.getKey());
+        byte[] key = record.getKey();
+        keyspace.countReadBytes(key.length + 2L * ReplySizes.ELEMENT_OVERHEAD_BYTES);
+        lastKey = Reply.bulk(key);
         rows.add(
             Reply.array(lastKey, Reply.integer(record.getVersion()), readValue(keyspace, record)));
         // RocksDB loads a row's value when the cursor reaches it, so a page of large values does
@@ -100,11 +105,12 @@ final class RecordCommands {
 
   private static Reply readValue(KeyspaceReader keyspace, StoredRecord record) {
     if (record.isSmallHash()) {
+      keyspace.countReadBytes(record.getLength() + record.getLength() / 4L);
       return record.encodeSmallHash();
     }
     return record.isString()
-        ? Replies.ofString(record)
-        : Reply.map(Replies.flattenFields(keyspace.openHash(record).readAllFields()));
+        ? ValueReplies.readString(keyspace, record)
+        : HashReplies.listFields(keyspace, record, HashReplies.Content.NAMES_AND_VALUES);
   }
 
   /** Returns the rows of the keys that start with {@code prefix}; null unless it holds a tag. */

@@ -1,11 +1,9 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.records.keyspace.HashField;
-import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the replies that several commands share. */
 final class Replies {
@@ -16,11 +14,6 @@ final class Replies {
 
   static Reply ofBoolean(boolean value) {
     return value ? ONE : ZERO;
-  }
-
-  /** Returns the value of a string record, or nil if {@code record} is null. */
-  static Reply ofString(@Nullable StoredRecord record) {
-    return record == null ? Reply.NULL : record.wrapString();
   }
 
   /** Returns names and values in alternation. */

@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.records.keyspace.KeyListReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.RowKeys;
@@ -63,17 +64,7 @@ final class ScanCommands {
 
   private static Reply executeKeys(KeyspaceReader keyspace, Arguments arguments) {
     GlobPattern pattern = new GlobPattern(arguments.getBytes(1));
-    List<Reply> keys = new ArrayList<>();
-    try (RecordCursor records = keyspace.openCursor(findCandidates(pattern), ScanOrder.ASCENDING)) {
-      for (StoredRecord record; (record = records.readNextHeader()) != null; ) {
-        byte[] key = record.getKey();
-        if (pattern.matches(key)) {
-          keyspace.countReadBytes(key.length);
-          keys.add(Reply.bulk(key));
-        }
-      }
-    }
-    return Reply.array(keys);
+    return KeyListReader.listKeys(keyspace, findCandidates(pattern), pattern::matches);
   }
 
   /** Picks among the keys that follow a random slot, wrapping around. It is not uniform. */

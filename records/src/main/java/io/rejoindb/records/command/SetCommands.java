@@ -4,6 +4,7 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.Set;
@@ -37,13 +38,14 @@ final class SetCommands {
     byte[] key = arguments.getKey();
     SetOptions options = new SetOptions(keyspace, arguments, 3, SET_OPTIONS);
     StoredRecord current =
-        options.needsString() ? keyspace.findString(key) : keyspace.peekRecord(key);
-    boolean isConditionMet = options.isConditionMet(current);
+        options.needsString() ? keyspace.peekString(key) : keyspace.peekRecord(key);
+    boolean isConditionMet = options.isConditionMet(keyspace, current);
+    Reply oldValue = options.hasGet() ? ValueReplies.readString(keyspace, current) : null;
     if (isConditionMet) {
       keyspace.putString(key, current, arguments.getBytes(2), options.getExpiryTime(current));
     }
-    if (options.hasGet()) {
-      return Replies.ofString(current);
+    if (oldValue != null) {
+      return oldValue;
     }
     return isConditionMet ? Reply.OK : Reply.NULL;
   }
@@ -58,33 +60,36 @@ final class SetCommands {
   }
 
   private static Reply executeGetset(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
+    Reply oldValue = ValueReplies.readString(keyspace, current);
     keyspace.putString(arguments.getKey(), current, arguments.getBytes(2), StoredRecord.NO_EXPIRY);
-    return Replies.ofString(current);
+    return oldValue;
   }
 
   private static Reply executeGetdel(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
+    Reply oldValue = ValueReplies.readString(keyspace, current);
     keyspace.deleteRecord(current);
-    return Replies.ofString(current);
+    return oldValue;
   }
 
   private static Reply executeGetex(KeyspaceWriter keyspace, Arguments arguments) {
     SetOptions options = new SetOptions(keyspace, arguments, 2, GETEX_OPTIONS);
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
+    Reply oldValue = ValueReplies.readString(keyspace, current);
     if (current != null
         && options.hasExpiryOption()
         && options.getExpiryTime(current) != current.getExpiryTime()) {
       keyspace.setExpiryTime(current, options.getExpiryTime(current));
     }
-    return Replies.ofString(current);
+    return oldValue;
   }
 
   private static Reply executeDelifeq(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord current = keyspace.findString(arguments.getKey());
+    StoredRecord current = keyspace.peekString(arguments.getKey());
     return Replies.ofBoolean(
         current != null
-            && current.hasString(arguments.getBytes(2))
+            && keyspace.hasValue(current, arguments.getBytes(2))
             && keyspace.deleteRecord(current));
   }
 
@@ -121,7 +126,7 @@ final class SetCommands {
     int endIndex = 2 + 2 * (int) keyCount;
     SetOptions options = new SetOptions(keyspace, arguments, endIndex, MSETEX_OPTIONS);
     for (int index = 2; index < endIndex; index += 2) {
-      if (!options.isConditionMet(keyspace.peekRecord(arguments.getBytes(index)))) {
+      if (!options.isConditionMet(keyspace, keyspace.peekRecord(arguments.getBytes(index)))) {
         return Replies.ofBoolean(false);
       }
     }

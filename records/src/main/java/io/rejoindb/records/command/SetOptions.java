@@ -58,11 +58,11 @@ final class SetOptions {
     return !expiryOption.isEmpty();
   }
 
-  boolean isConditionMet(@Nullable StoredRecord current) {
+  boolean isConditionMet(KeyspaceReader keyspace, @Nullable StoredRecord current) {
     return switch (condition) {
       case "NX" -> current == null;
       case "XX" -> current != null;
-      case "IFEQ" -> current != null && current.hasString(comparedValue);
+      case "IFEQ" -> current != null && keyspace.hasValue(current, comparedValue);
       default -> true;
     };
   }

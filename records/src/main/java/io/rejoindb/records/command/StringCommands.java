@@ -6,8 +6,8 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordLimits;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +33,11 @@ final class StringCommands {
   }
 
   private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {
-    return Replies.ofString(keyspace.findString(arguments.getKey()));
+    return ValueReplies.readString(keyspace, keyspace.peekString(arguments.getKey()));
   }
 
   private static Reply executeMget(KeyspaceReader keyspace, Arguments arguments) {
-    List<Reply> values = new ArrayList<>(arguments.getCount() - 1);
-    for (int index = 1; index < arguments.getCount(); index++) {
-      StoredRecord record = keyspace.findRecord(arguments.getBytes(index));
-      values.add(Replies.ofString(record != null && record.isString() ? record : null));
-    }
-    return Reply.array(values);
+    return ValueReplies.readStrings(keyspace, arguments.getWordsFrom(1));
   }
 
   private static Reply executeStrlen(KeyspaceReader keyspace, Arguments arguments) {
@@ -59,8 +54,9 @@ final class StringCommands {
     int length = record.getLength();
     long first = Math.max(0, start < 0 ? length + start : start);
     long last = Math.min(length - 1, Math.max(0, end < 0 ? length + end : end));
-    return Reply.bulk(
-        first > last ? EMPTY : keyspace.readRange(record, (int) first, (int) (last - first + 1)));
+    return first > last
+        ? Reply.bulk(EMPTY)
+        : ValueReplies.readRange(keyspace, record, (int) first, (int) (last - first + 1));
   }
 
   private static Reply executeAppend(KeyspaceWriter keyspace, Arguments arguments) {

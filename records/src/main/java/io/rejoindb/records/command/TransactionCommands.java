@@ -110,7 +110,7 @@ final class TransactionCommands {
     tokens.checkCapacity();
     Reply reply;
     try {
-      reply = nested.execute(keyspace);
+      reply = keyspace.runWithoutStreaming(() -> nested.execute(keyspace));
     } catch (CommandException failure) {
       reply = failure.toReply();
     }

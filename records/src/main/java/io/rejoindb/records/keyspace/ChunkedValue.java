@@ -2,7 +2,9 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import java.nio.ByteBuffer;
 
@@ -41,6 +43,20 @@ public record ChunkedValue(long id, int length) {
 
   RowKey getChunkKey(int index) {
     return RowKeys.forChunk(id, index);
+  }
+
+  RowRange getChunkRange() {
+    return new RowRange(getChunkKey(0), getChunkKey(getChunkCount()));
+  }
+
+  /** Appends {@code byteCount} bytes from {@code offset} on to {@code out}, a chunk at a time. */
+  void writeRange(RowReader rows, ByteBuf out, int offset, int byteCount) {
+    for (int position = offset; position < offset + byteCount; ) {
+      int start = position % CHUNK_BYTES;
+      int count = Math.min(CHUNK_BYTES - start, offset + byteCount - position);
+      out.writeBytes(readChunk(rows, position / CHUNK_BYTES), start, count);
+      position += count;
+    }
   }
 
   byte[] readChunk(RowReader rows, int index) {

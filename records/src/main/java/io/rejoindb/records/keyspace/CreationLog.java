@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.store.RowKey;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,11 @@ public final class CreationLog {
   /** Allocated by the first query: no earlier creation matters. */
   private int @Nullable [] counters;
 
-  CreationLog() {}
+  private final Consumer<Runnable> undoLog;
+
+  CreationLog(Consumer<Runnable> undoLog) {
+    this.undoLog = undoLog;
+  }
 
   /** Returns a number that changes whenever {@code key} is created. */
   public int getCreationCount(byte[] key) {
@@ -25,8 +30,11 @@ public final class CreationLog {
   }
 
   void recordCreation(RowKey rowKey) {
-    if (counters != null) {
-      counters[getCounterIndex(rowKey)]++;
+    int[] counts = counters;
+    if (counts != null) {
+      int index = getCounterIndex(rowKey);
+      counts[index]++;
+      undoLog.accept(() -> counts[index]--);
     }
   }
 

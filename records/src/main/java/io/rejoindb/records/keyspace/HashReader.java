@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
@@ -56,9 +57,18 @@ public class HashReader {
     }
     RowKey fieldKey = RowKeys.forField(fieldPrefix, name);
     byte[] row = keyspace.getRows().getValue(fieldKey);
-    byte[] value = row == null ? null : loadValue(fieldKey, row);
-    keyspace.countReadBytes(value == null ? 0 : value.length);
-    return value;
+    return row == null ? null : loadValue(fieldKey, row);
+  }
+
+  /** Returns the length of the value of the field {@code name}, or -1 if there is none. */
+  public final int getValueLength(byte[] name) {
+    RowKey fieldKey = fieldPrefix == null ? null : RowKeys.forField(fieldPrefix, name);
+    byte[] row = fieldKey == null ? getValue(name) : keyspace.getRows().getValue(fieldKey);
+    if (row == null) {
+      return -1;
+    }
+    ChunkedValue chunked = fieldKey == null ? null : findChunkedValue(fieldKey, row);
+    return chunked == null ? row.length : chunked.length();
   }
 
   public final List<HashField> readAllFields() {
@@ -71,6 +81,7 @@ public class HashReader {
    */
   public final Page readPage(long cursor, long maxCount, long maxBytes) {
     if (fieldPrefix == null || Long.compareUnsigned(cursor, MAX_CURSOR) > 0) {
+      keyspace.countReadBytes(2L * smallFields.size() * ReplySizes.ELEMENT_OVERHEAD_BYTES);
       return new Page(smallFields, 0);
     }
     RowRange range =
@@ -95,7 +106,7 @@ public class HashReader {
             new HashField(
                 key.getSuffix(RowKeys.FIELD_NAME_OFFSET), loadValue(key, rows.getValue()));
         keyspace.countReadBytes(field.name().length);
-        keyspace.countReadBytes(field.value().length);
+
         fields.add(field);
       }
     }
@@ -113,6 +124,7 @@ public class HashReader {
 
   private byte[] loadValue(RowKey fieldKey, byte[] row) {
     ChunkedValue value = findChunkedValue(fieldKey, row);
+    keyspace.countReadBytes(value == null ? row.length : value.length());
     return value == null ? row : value.readRange(keyspace.getRows(), 0, value.length());
   }
 

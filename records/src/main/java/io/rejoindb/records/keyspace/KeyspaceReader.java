@@ -1,20 +1,38 @@
 package io.rejoindb.records.keyspace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.resp.Reply;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records from one consistent state of the rows, and hides those that have expired. */
 public class KeyspaceReader {
-  /** Roughly the heap that one more element of a reply takes. */
-  private static final int ELEMENT_OVERHEAD_BYTES = 48;
+  /** Roughly the heap that a streamed part of a reply takes, without its keys. */
+  static final int STREAMED_PART_BYTES = 512;
+
+  /** Once a reply has this size, its further values and elements are streamed. */
+  private static final int MAX_INLINE_BYTES = 384 << 10;
+
+  /** Stays reserved beyond each inlined part, so that the next one can at least be streamed. */
+  private static final int HEADROOM_BYTES = 3 * STREAMED_PART_BYTES;
 
   private final RowReader rows;
   private long readBytes;
+  private long streamedBytes;
+  private @Nullable ReplyResources resources;
+  private boolean isStreamingDisabled;
 
   ReadTime time;
 
@@ -23,24 +41,42 @@ public class KeyspaceReader {
     this.time = time;
   }
 
-  /** Starts counting against the size limits of one request. */
-  public void beginRequest() {
+  /**
+   * Starts counting against the size limits of one request.
+   *
+   * @param replyResources takes what the reply holds; if null, nothing is reserved or streamed
+   */
+  public void beginRequest(@Nullable ReplyResources replyResources) {
     readBytes = 0;
+    streamedBytes = 0;
+    resources = replyResources;
   }
 
-  /** Returns the size of the data that the current request has read. */
+  /** Returns the size of the data that the current request has read, or roughly will stream. */
   public final long getReadBytes() {
-    return readBytes;
+    return readBytes + streamedBytes;
   }
 
-  /** Counts data that the reply holds, and throws if the request has read too much. */
+  /**
+   * Reserves memory for one element of {@code length} bytes that the reply is about to hold.
+   *
+   * @throws CommandException if the request has read too much
+   * @throws MemoryShortageException if the memory is not available now
+   */
   public final void countReadBytes(long length) {
-    readBytes += length + ELEMENT_OVERHEAD_BYTES;
-    if (readBytes > RecordLimits.MAX_READ_BYTES) {
-      throw new CommandException(
-          "ERR the request reads more than "
-              + RecordLimits.MAX_READ_BYTES
-              + " bytes; use SCAN, HSCAN or fewer keys");
+    countDiscardedBytes(length + ReplySizes.ELEMENT_OVERHEAD_BYTES);
+    if (resources != null) {
+      resources.holdBytes(length + ReplySizes.ELEMENT_OVERHEAD_BYTES);
+    }
+  }
+
+  /** Returns the reply of {@code command}, with no streamed part. */
+  public final Reply runWithoutStreaming(Supplier<Reply> command) {
+    isStreamingDisabled = true;
+    try {
+      return command.get();
+    } finally {
+      isStreamingDisabled = false;
     }
   }
 
@@ -83,6 +119,13 @@ public class KeyspaceReader {
     return checkType(peekRecord(key), true);
   }
 
+  /** Returns the record of the hash at {@code key} or null, and throws if it holds a string. */
+  public final @Nullable StoredRecord findHash(byte[] key) {
+    StoredRecord record = checkType(peekRecord(key), false);
+    countReadBytes(record == null ? 0 : record.row().length);
+    return record;
+  }
+
   /** Returns a non-empty range within the value of {@code string}. */
   public final byte[] readRange(StoredRecord string, int offset, int length) {
     countReadBytes(length);
@@ -92,9 +135,15 @@ public class KeyspaceReader {
         : Arrays.copyOfRange(string.row(), rowOffset, rowOffset + length);
   }
 
+  /** Returns whether the value of {@code string} is {@code expected}. */
+  public final boolean hasValue(StoredRecord string, byte[] expected) {
+    return string.getLength() == expected.length
+        && Arrays.equals(readRange(string, 0, expected.length), expected);
+  }
+
   /** Returns the hash at {@code key}, empty if there is none, and throws if it is a string. */
   public final HashReader openHash(byte[] key) {
-    return openHash(checkType(findRecord(key), false));
+    return openHash(findHash(key));
   }
 
   /** Returns the fields of {@code record}, which is a hash or null. */
@@ -109,6 +158,41 @@ public class KeyspaceReader {
 
   final RowReader getRows() {
     return rows;
+  }
+
+  /** Counts data that was read but is not kept, and throws if the request has read too much. */
+  final void countDiscardedBytes(long length) {
+    readBytes += length;
+    RecordLimits.checkReadBytes(readBytes, RecordLimits.MAX_READ_BYTES);
+  }
+
+  /** Returns whether the reply may hold {@code bytes} more, instead of streaming them. */
+  boolean canInline(long bytes) {
+    return resources == null
+        || isStreamingDisabled
+        || (resources.getHeldBytes() + bytes <= MAX_INLINE_BYTES
+            && resources.tryReserve(bytes + HEADROOM_BYTES));
+  }
+
+  /** Returns the present rows of {@code ranges}, to stream about {@code estimatedBytes} from. */
+  RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
+    SnapshotPin pin = requireNonNull(resources).getOrCreatePin();
+    RowReader pinnedRows = rows.pinRows(ranges, pin);
+    long keyBytes = ranges.stream().mapToLong(range -> range.start().bytes().length).sum();
+    countReadBytes(STREAMED_PART_BYTES + keyBytes + pin.takeRetainedBytes());
+    streamedBytes += estimatedBytes;
+    return pinnedRows;
+  }
+
+  /** Throws an {@link UnloggedExpiryException} if the lookup of any key would. */
+  void checkExpiriesAreLogged() {
+    RowKey start = RowKeys.forExpiry(getMetadata().clockMillis + 1, new byte[0]);
+    try (RowCursor expiries =
+        rows.openCursor(RowFamily.EXPIRY.getRange().startAt(start), ScanOrder.ASCENDING)) {
+      if (expiries.advance()) {
+        var _ = hasPassed(RowKeys.getExpiryTime(expiries.getKey()));
+      }
+    }
   }
 
   /** Returns {@code record} with its value, if that is in chunks. */
@@ -140,9 +224,10 @@ public class KeyspaceReader {
 
   final boolean isExpired(StoredRecord record) {
     long expiryTime = record.getExpiryTime();
-    if (expiryTime == StoredRecord.NO_EXPIRY) {
-      return false;
-    }
+    return expiryTime != StoredRecord.NO_EXPIRY && hasPassed(expiryTime);
+  }
+
+  private boolean hasPassed(long expiryTime) {
     if (expiryTime <= getMetadata().clockMillis) {
       return true;
     }

@@ -14,8 +14,10 @@ import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,9 +42,17 @@ public final class KeyspaceWriter extends KeyspaceReader {
   private final TokenTable tokens;
   private final TokenClock tokenClock = new TokenClock();
   private final ChunkWriter chunks;
-  private final CreationLog creationLog = new CreationLog();
+
   private GroupState groupState;
+
+  /** Undoes what the current request has changed outside the overlay, latest first. */
+  private final Deque<Runnable> undoActions = new ArrayDeque<>();
+
+  private final CreationLog creationLog = new CreationLog(undoActions::push);
   private long requestStartBytes;
+  private int requestSavepoint;
+  private long requestStartKeyCount;
+  private long requestStartTokenBytes;
 
   /** Creates the writer of a session in {@code history}. */
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
@@ -50,7 +60,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
     this.overlay = overlay;
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
-    this.tokens = new TokenTable(overlay, metadata, tokenPolicy);
+    this.tokens = new TokenTable(overlay, metadata, tokenPolicy, undoActions::push);
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
     this.groupState = GroupState.read(overlay);
     tokens.applySettings(groupState.settings());
@@ -102,9 +112,23 @@ public final class KeyspaceWriter extends KeyspaceReader {
   }
 
   @Override
-  public void beginRequest() {
-    super.beginRequest();
+  public void beginRequest(@Nullable ReplyResources replyResources) {
+    super.beginRequest(replyResources);
     requestStartBytes = overlay.getOpenBytes();
+    requestSavepoint = overlay.createSavepoint();
+    requestStartKeyCount = metadata.keyCount;
+    requestStartTokenBytes = metadata.tokenGenerationBytes;
+    undoActions.clear();
+  }
+
+  /** Discards all effects of the current request, its tokens too, so that it can run again. */
+  public void rollBackRequest() {
+    overlay.rollBack(requestSavepoint);
+    metadata.keyCount = requestStartKeyCount;
+    metadata.tokenGenerationBytes = requestStartTokenBytes;
+    while (!undoActions.isEmpty()) {
+      undoActions.pop().run();
+    }
   }
 
   /** Runs {@code action}, and discards its effects if it throws a {@link CommandException}. */
@@ -216,9 +240,13 @@ public final class KeyspaceWriter extends KeyspaceReader {
       return;
     }
     HashEditor copy = editHash(key);
-    for (HashField field : openHash(source).readAllFields()) {
-      copy.putField(field.name(), field.value());
-    }
+    HashReader original = openHash(source);
+    long cursor = 0;
+    do {
+      HashReader.Page page = original.readPage(cursor, Long.MAX_VALUE, ChunkedValue.CHUNK_BYTES);
+      page.fields().forEach(field -> copy.putField(field.name(), field.value()));
+      cursor = page.nextCursor();
+    } while (cursor != 0);
     copy.save();
     setExpiryTime(requireNonNull(peekRecord(key)), source.getExpiryTime());
   }
@@ -259,7 +287,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
       if (overlay.getOpenBytes() > maxOpenBytes) {
         return;
       }
-      beginRequest();
+      beginRequest(null);
       // A lookup deletes a record that has expired.
       findRecordToReplace(RowKeys.forRecord(key));
     }
@@ -274,6 +302,10 @@ public final class KeyspaceWriter extends KeyspaceReader {
   void discardExpired(StoredRecord record) {
     deleteRecord(record);
   }
+
+  /** The entry's own clock decides what has expired. */
+  @Override
+  void checkExpiriesAreLogged() {}
 
   long allocateVersion() {
     return ++metadata.lastVersion;
@@ -309,8 +341,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   private void checkWrittenBytes() {
     if (overlay.getOpenBytes() - requestStartBytes > RecordLimits.MAX_WRITTEN_BYTES) {
-      throw new CommandException(
-          "ERR the request writes more than " + RecordLimits.MAX_WRITTEN_BYTES + " bytes");
+      throw RecordLimits.createWriteLimitError();
     }
   }
 

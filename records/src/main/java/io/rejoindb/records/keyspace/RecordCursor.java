@@ -25,11 +25,9 @@ public final class RecordCursor implements AutoCloseable {
     return null;
   }
 
-  /** Returns the whole record of the last {@code header}. */
+  /** Returns the record of the last {@code header}, like {@link KeyspaceReader#peekRecord}. */
   public StoredRecord readBody(StoredRecord header) {
-    byte[] row = rows.getValue();
-    keyspace.countReadBytes(header.rowKey().bytes().length + (long) row.length);
-    return keyspace.loadChunks(new StoredRecord(header.rowKey(), row));
+    return new StoredRecord(header.rowKey(), rows.getValue());
   }
 
   @Override

@@ -11,8 +11,13 @@ public final class RecordLimits {
   /** The maximum size of the effects of one request. */
   public static final int MAX_WRITTEN_BYTES = 20 << 20;
 
-  /** The maximum size of the data that one request reads. */
-  static final long MAX_READ_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+  /**
+   * The maximum size of the data that one request reads, apart from streamed parts of its reply.
+   */
+  static final long MAX_READ_BYTES = 256 << 20;
+
+  /** The maximum size of the part of that data that stays in memory. */
+  static final long MAX_HELD_BYTES = Math.min(MAX_READ_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   private RecordLimits() {}
 
@@ -22,5 +27,18 @@ public final class RecordLimits {
       throw new CommandException(
           "ERR string exceeds maximum allowed size (" + MAX_VALUE_BYTES + " bytes)");
     }
+  }
+
+  static void checkReadBytes(long bytes, long limitBytes) {
+    if (bytes > limitBytes) {
+      throw new CommandException(
+          "ERR the request reads more than "
+              + limitBytes
+              + " bytes; use SCAN, HSCAN or fewer keys");
+    }
+  }
+
+  static CommandException createWriteLimitError() {
+    return new CommandException("ERR the request writes more than " + MAX_WRITTEN_BYTES + " bytes");
   }
 }

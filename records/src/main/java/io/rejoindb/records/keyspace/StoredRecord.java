@@ -65,20 +65,6 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
     return isChunked() ? requireNonNull(chunkedString).clone() : copyBody();
   }
 
-  /** Compares the value of a string that was found with its value. */
-  public boolean hasString(byte[] expected) {
-    return isChunked()
-        ? Arrays.equals(requireNonNull(chunkedString), expected)
-        : Arrays.equals(row, HEADER_SIZE, row.length, expected, 0, expected.length);
-  }
-
-  /** Returns the value of a string that was found with its value, without a copy. */
-  public Reply wrapString() {
-    return isChunked()
-        ? Reply.bulk(requireNonNull(chunkedString))
-        : Reply.bulk(row, HEADER_SIZE, row.length - HEADER_SIZE);
-  }
-
   public boolean isSmallHash() {
     return getEncoding() == SMALL_HASH;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rejoindb.records.reply.ReplyEncoder;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespVersion;
@@ -19,12 +20,18 @@ import java.nio.ByteBuffer;
 public record TokenResult(long fingerprint, byte[] encodedReply) {
   private static final byte[] ENCODED_OK = {};
 
+  /** Encodes {@code reply}, and throws a {@link CommandException} if it is too large to store. */
   public static TokenResult of(long fingerprint, Reply reply) {
     if (reply.equals(Reply.OK)) {
       return new TokenResult(fingerprint, ENCODED_OK);
     }
     ByteBuf encoded = Unpooled.buffer(32);
-    reply.encode(encoded, RespVersion.RESP3);
+    ReplyEncoder encoder = new ReplyEncoder();
+    encoder.startReply(reply, RespVersion.RESP3);
+    encoder.encodeSlice(encoded, RecordLimits.MAX_WRITTEN_BYTES);
+    if (!encoder.isFinished()) {
+      throw RecordLimits.createWriteLimitError();
+    }
     return new TokenResult(fingerprint, ByteBufUtil.getBytes(encoded));
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,13 +40,20 @@ public final class TokenTable {
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private TokenPolicy policy;
+
+  private final Consumer<Runnable> undoLog;
   private final LinkedHashMap<UUID, TokenStream> streams = new LinkedHashMap<>(16, 0.75f, true);
   private final List<TokenStream> streamsWithPendingRuns = new ArrayList<>();
 
   /** The most recently used of {@link #streams}. Consecutive requests tend to share it. */
   private @Nullable TokenStream lastStream;
 
-  TokenTable(RowOverlay overlay, KeyspaceMetadata metadata, TokenPolicy policy) {
+  TokenTable(
+      RowOverlay overlay,
+      KeyspaceMetadata metadata,
+      TokenPolicy policy,
+      Consumer<Runnable> undoLog) {
+    this.undoLog = undoLog;
     this.overlay = overlay;
     this.metadata = metadata;
     this.policy = policy;
@@ -86,13 +94,14 @@ public final class TokenTable {
     }
   }
 
-  /** Stores the result of a new token. The caller must not roll back afterwards. */
+  /** Stores the result of a new token. Afterwards only the whole request may be rolled back. */
   public void addResult(byte[] token, TokenResult result) {
     TokenStream stream = findStream(token);
     if (stream != null && getNumber(token) > stream.highestNumber) {
       scheduleRun(stream);
       stream.highestNumber = getNumber(token);
       stream.pendingRun.add(new NumberedResult(stream.highestNumber, result));
+      undoLog.accept(stream.pendingRun::removeLast);
       metadata.tokenGenerationBytes += (long) Long.BYTES + result.getEncodedSize();
     } else {
       // A later leader looks for this row only if a run, even an empty one, shows a higher number.

@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -81,17 +82,18 @@ public final class MemoryRowStore implements RowStore {
 
   @Override
   public RowView tryOpenResidentRows() {
-    return new MapView(() -> rows, isMiss);
+    return new MapView(this, () -> rows, isMiss);
   }
 
   @Override
   public RowView tryOpenSnapshot() {
     NavigableMap<RowKey, byte[]> snapshot = getRows();
-    return new MapView(() -> snapshot, () -> false);
+    return new MapView(this, () -> snapshot, () -> false);
   }
 
-  private record MapView(Supplier<NavigableMap<RowKey, byte[]>> rows, BooleanSupplier isMiss)
-      implements RowView {
+  private record MapView(
+      MemoryRowStore store, Supplier<NavigableMap<RowKey, byte[]>> rows, BooleanSupplier isMiss)
+      implements RowView, PinnedRows {
     @Override
     public byte @Nullable [] getValue(RowKey key) {
       checkHit();
@@ -117,6 +119,21 @@ public final class MemoryRowStore implements RowStore {
         }
       };
     }
+
+    @Override
+    public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+      NavigableMap<RowKey, byte[]> snapshot = rows.get();
+      store.isShared = true;
+      return pin.pinSnapshot(() -> new MapView(store, () -> snapshot, () -> false));
+    }
+
+    @Override
+    public StoreLease tryLease() {
+      return () -> {};
+    }
+
+    @Override
+    public void release() {}
 
     @Override
     public void close() {}

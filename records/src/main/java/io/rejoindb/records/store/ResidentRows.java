@@ -1,6 +1,8 @@
 package io.rejoindb.records.store;
 
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -13,11 +15,17 @@ final class ResidentRows implements RowView {
   private final RowSource source;
   private final ReadOptions options;
   private final LongSupplier visibleSequence;
+  private final Supplier<PinnedRows> snapshotFactory;
   private final StoreLease lease;
 
   /** {@code options} come from {@link #createOptions}, and stay the caller's. */
   ResidentRows(
-      RowSource source, ReadOptions options, LongSupplier visibleSequence, StoreLease lease) {
+      RowSource source,
+      ReadOptions options,
+      LongSupplier visibleSequence,
+      Supplier<PinnedRows> snapshotFactory,
+      StoreLease lease) {
+    this.snapshotFactory = snapshotFactory;
     this.source = source;
     this.options = options;
     this.visibleSequence = visibleSequence;
@@ -49,6 +57,11 @@ final class ResidentRows implements RowView {
         return hasRow;
       }
     };
+  }
+
+  @Override
+  public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    return pin.pinSnapshot(snapshotFactory);
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
@@ -47,6 +49,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   private final ReadOptions residentOptions = ResidentRows.createOptions();
   private final ReadOptions flushedOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
   private final StampedLock leases = new StampedLock();
+  private final Set<SharedSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** The highest RocksDB sequence number that any reader may have seen. */
   private final AtomicLong visibleSequence;
@@ -210,6 +213,11 @@ public final class RocksStateStore implements StateStore, RowStore {
       public RowCursor openCursor(RowRange range, ScanOrder order) {
         return source.openCursor(null, range, order);
       }
+
+      @Override
+      public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+        return pin.pinSnapshot(RocksStateStore.this::takeSnapshot);
+      }
     };
   }
 
@@ -225,7 +233,8 @@ public final class RocksStateStore implements StateStore, RowStore {
     StoreLease lease = tryLease();
     return lease == null
         ? null
-        : new ResidentRows(source, residentOptions, visibleSequence::get, lease);
+        : new ResidentRows(
+            source, residentOptions, visibleSequence::get, this::takeSnapshot, lease);
   }
 
   @Override
@@ -234,11 +243,15 @@ public final class RocksStateStore implements StateStore, RowStore {
     if (lease == null) {
       return null;
     }
-    RowSnapshot snapshot = new RowSnapshot(source, lease);
+    RowSnapshot snapshot = new RowSnapshot(source, takeSnapshot(), lease);
     // The snapshot may include a write that the apply thread has yet to publish. A later read from
     // the cache must not see an older state.
     publishSequence(snapshot.getSequence());
     return snapshot;
+  }
+
+  private SharedSnapshot takeSnapshot() {
+    return new SharedSnapshot(this, database, openSnapshots);
   }
 
   /** Returns a lease, or null if the store is closed. */
@@ -322,6 +335,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     // Never unlocked, so that no further lease is granted.
     var _ = leases.writeLock();
     digests.releaseUnusedSnapshots(true);
+    openSnapshots.forEach(SharedSnapshot::free);
     options.getPacer().suspendPacing();
     database.close();
     writeOptions.close();

@@ -79,6 +79,26 @@ public final class RowOverlay implements RowReader {
     }
   }
 
+  /** Copies the changes in {@code ranges} over a snapshot, which holds all released entries. */
+  @Override
+  public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    RowOverlay copy = new RowOverlay(store.pinRows(ranges, pin));
+    for (RowRange range : ranges) {
+      long deletionOrdinal = findFamilyDeletion(range.start());
+      if (deletionOrdinal >= 0) {
+        byte[] family = {range.start().bytes()[0]};
+        copy.addChange(RowChange.deleteRange(RowRange.ofPrefix(family)));
+      }
+      for (PendingRow row : findRows(range).values()) {
+        if (row.ordinal > deletionOrdinal) {
+          copy.addChange(row.change);
+        }
+      }
+    }
+    pin.addRetainedBytes(copy.openBytes);
+    return copy.openEntry.isEmpty() ? copy.store : copy;
+  }
+
   public void putRow(RowKey key, byte[] value) {
     addChange(RowChange.put(key, value));
   }

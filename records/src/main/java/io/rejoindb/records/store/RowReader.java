@@ -1,5 +1,6 @@
 package io.rejoindb.records.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One consistent state of the rows. Methods throw {@link StoreException} if the store fails. */
@@ -15,4 +16,15 @@ public interface RowReader {
    * on work throws an unchecked exception, which aborts the request.
    */
   default void countWork(long byteCount) {}
+
+  /**
+   * Returns a reader in which the rows of {@code ranges} stay as they are now, until {@code pin} is
+   * released. Any thread may read it under a lease of {@code pin}.
+   *
+   * @param ranges at most one range of each family
+   * @throws CacheMissException if this reader has no state that lasts
+   */
+  default RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    throw new CacheMissException(false);
+  }
 }

@@ -3,23 +3,21 @@ package io.rejoindb.records.store;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.Snapshot;
 
 /** The applied state at one moment. Reads may block on the disk. It keeps the store open. */
 public final class RowSnapshot implements RowView {
   private final RowSource source;
   private final StoreLease lease;
-  private final Snapshot snapshot;
-  private final ReadOptions options;
+
+  private final SharedSnapshot shared;
   private final long sequence;
 
-  RowSnapshot(RowSource source, StoreLease lease) {
+  RowSnapshot(RowSource source, SharedSnapshot shared, StoreLease lease) {
+
     this.source = source;
+    this.shared = shared;
     this.lease = lease;
-    snapshot = source.database().getSnapshot();
-    sequence = snapshot.getSequenceNumber();
-    options = new ReadOptions().setSnapshot(snapshot);
+    sequence = shared.snapshot.getSequenceNumber();
   }
 
   long getSequence() {
@@ -28,7 +26,7 @@ public final class RowSnapshot implements RowView {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    return source.readValue(options, key, sequence, false);
+    return source.readValue(shared.options, key, sequence, false);
   }
 
   @Override
@@ -36,8 +34,13 @@ public final class RowSnapshot implements RowView {
     KeyList list = KeyList.findForRange(range);
     List<RowKey> keys = list == null ? null : findCachedKeys(list);
     return keys == null
-        ? source.openCursor(snapshot, range, order)
+        ? source.openCursor(shared.snapshot, range, order)
         : new KeyListCursor(this, keys, range, order);
+  }
+
+  @Override
+  public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    return pin.pinSnapshot(shared::retain);
   }
 
   /** Returns the keys of {@code list} if their rows are cached, or hot enough to be loaded now. */
@@ -58,7 +61,8 @@ public final class RowSnapshot implements RowView {
     List<RowKey> keys = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     boolean isListable = true;
-    try (RowCursor rows = source.openCursor(snapshot, list.getRange(), ScanOrder.ASCENDING)) {
+    try (RowCursor rows =
+        source.openCursor(shared.snapshot, list.getRange(), ScanOrder.ASCENDING)) {
       while (isListable && rows.advance()) {
         keys.add(rows.getKey());
         values.add(rows.getValue());
@@ -80,8 +84,7 @@ public final class RowSnapshot implements RowView {
 
   @Override
   public void close() {
-    options.close();
-    source.database().releaseSnapshot(snapshot);
+    shared.release();
     lease.close();
   }
 }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
-import io.rejoindb.records.RecordPipeline;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * as the limits allow, and stops reading from the socket while received requests have to wait.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter
-    implements RecordPipeline.Listener {
+    implements RequestRouter.Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MOVE_TIMEOUT_MILLIS = 100;
   private static final int MAX_BATCH_COMMAND_COUNT = 64;
@@ -29,11 +28,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final FrontendContext context;
   private final Channel channel;
   private final ClientState client;
+  private final InputQueue input;
+  private final OutputQueue output;
   private final RequestReader reader;
   private final ReplyWriter writer;
   private final FlowControl flowControl;
+  private final PipelineRefusal pipelineRefusal;
+  private final StallMonitor stallMonitor;
 
-  private ConnectionLoop loop;
+  private volatile ConnectionLoop loop;
   private RequestRouter router;
   private @Nullable ScheduledFuture<?> moveTimer;
   private long receivedBytes;
@@ -51,8 +54,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.loop = loop;
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
-    reader = new RequestReader(client);
-    writer = new ReplyWriter(channel, context.memoryBudget(), this::onSent);
+    input = new InputQueue(client.memory.input());
+    channel.config().setRecvByteBufAllocator(input);
+    reader = new RequestReader(client, input, this::onMemoryAvailable);
+    output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
+    pipelineRefusal = new PipelineRefusal(channel, client.sequence, reader, this::advance);
+    writer =
+        new ReplyWriter(
+            channel, context.records(), output, pipelineRefusal::withholdReply, this::advance);
+    stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
     router = new RequestRouter(context, loop, client, this);
   }
@@ -78,8 +88,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       return;
     }
     receivedBytes += bytes.readableBytes();
-    reader.addInput(bytes);
-    if (!isMoving) {
+    pipelineRefusal.recordInput();
+    if (!input.addBuffer(bytes)) {
+      evict();
+    } else if (!isMoving) {
       lastProgressNanos = System.nanoTime();
       readRequests();
       flowControl.applyLimits();
@@ -119,7 +131,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public boolean canAcceptReplies() {
     writer.encodeReadyReplies(loop.getMetrics());
-    return writer.hasOutputCapacity() && !writer.isWaitingForWrite();
+    return !writer.isBlocked();
+  }
+
+  @Override
+  public boolean reserveReplyMemory(Exchange exchange) {
+    writer.encodeReadyReplies(loop.getMetrics());
+    return writer.isNext(exchange)
+        && exchange.getRequest().reserveReplyMemory(this::onMemoryAvailable);
   }
 
   void onLeaderChanged() {
@@ -128,12 +147,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Closes the connection if it has kept counted memory without sending or receiving. */
+  /** Closes the connection if it keeps scarce memory without progress, and otherwise retries. */
   void closeIfStalled() {
-    long stallNanos = System.nanoTime() - lastProgressNanos;
-    if (flowControl.hasReservation() && stallNanos > context.options().stallTimeout().toNanos()) {
-      loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_EVICTED, 1);
-      channel.close();
+    if (stallMonitor.checkConnection(System.nanoTime() - lastProgressNanos)) {
+      evict();
+    } else if (reader.hasInput()) {
+      advance();
     }
   }
 
@@ -147,9 +166,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   /** Answers the unfinished requests with errors, and closes the connection. */
   void closeWithErrors() {
     router.close();
+    client.sequence.endRefusal();
     writer.encodeReadyReplies(loop.getMetrics());
     client.isQuitting = true;
-    writer.flush();
+    output.flush();
     channel.close();
   }
 
@@ -180,20 +200,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       writer.encodeReadyReplies(loop.getMetrics());
     } while (readRequests());
     router.flush();
-    writer.flush();
+    output.flush();
   }
 
   private void finishPasses() {
-    if (writer.getQueuedCount() == 0 && !reader.hasInput()) {
+    if (writer.getQueuedCount() == 0 && reader.isBetweenRequests()) {
       router.endRefusal();
     }
-    long byteCount = receivedBytes + writer.takeEncodedBytes();
+    long byteCount = receivedBytes + output.takeEncodedBytes();
     receivedBytes = 0;
     if (byteCount >= ConnectionLoops.BYTES_PER_WORK_UNIT) {
       context
           .loops()
           .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
     }
+    input.trimReservation();
     flowControl.applyLimits();
     boolean isFinishing = client.isQuitting || (hasInputEnded && !reader.hasInput());
     if (isFinishing && writer.isIdle()) {
@@ -203,7 +224,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     ConnectionLoop target = findMoveTarget();
     if (target != null && writer.isIdle() && router.isIdle()) {
       moveToLoop(target);
-    } else if (target != null && writer.getUnsentBytes() > 0 && moveTimer == null) {
+    } else if (target != null && !output.isEmpty() && moveTimer == null) {
       moveTimer =
           channel.eventLoop().schedule(this::advance, MOVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -225,7 +246,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     while (commandCount < MAX_BATCH_COMMAND_COUNT
         && !client.isQuitting
         && flowControl.hasQueueCapacity()) {
-      Exchange exchange = reader.readExchange(lastProgressNanos, loop.getMetrics());
+      Exchange exchange =
+          reader.readExchange(writer.getQueuedCount() == 0, lastProgressNanos, loop.getMetrics());
       if (exchange == null) {
         break;
       }
@@ -255,6 +277,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Runs on any thread. A connection that has moved meanwhile has already tried again. */
+  private void onMemoryAvailable() {
+    loop.executeIfPresent(
+        this,
+        () -> {
+          lastProgressNanos = System.nanoTime();
+          stallMonitor.recordGrant();
+          advance();
+        });
+  }
+
+  private void evict() {
+    loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_EVICTED, 1);
+    channel.close();
+  }
+
   private void onSent() {
     lastProgressNanos = System.nanoTime();
     if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
@@ -262,10 +300,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** A connection stays where it is during its TLS handshake and until it has authenticated. */
+  /** A connection stays where it is until it has authenticated, and while a refusal lasts. */
   private @Nullable ConnectionLoop findMoveTarget() {
     ConnectionLoop target = context.loops().chooseLoop(client.id);
-    return !target.equals(loop) && hasReceivedCommand && client.role != null ? target : null;
+    return !target.equals(loop)
+            && hasReceivedCommand
+            && client.role != null
+            && !pipelineRefusal.isActive()
+        ? target
+        : null;
   }
 
   /** The pause ends if the client takes no replies: it may be blocked in sending a pipeline. */
@@ -311,6 +354,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
     reader.discardInput();
     writer.discardReplies();
+    output.flush();
+    client.transaction.release();
     flowControl.releaseReservation();
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.records.RequestSequence;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,9 @@ final class ClientState {
   final long id;
   final FrontendContext context;
   final String remoteAddress;
-  final Transaction transaction = new Transaction();
+  final ConnectionMemory memory;
+  final RequestSequence sequence;
+  final Transaction transaction;
 
   RespVersion version = RespVersion.RESP2;
 
@@ -34,12 +37,16 @@ final class ClientState {
     this.id = id;
     this.context = context;
     this.remoteAddress = remoteAddress;
+    memory = ConnectionMemory.open(context.memoryBudget());
+    sequence = new RequestSequence(memory.replies());
+    transaction = new Transaction(memory.requests());
     reset();
   }
 
   /** Restores the state of a new connection. */
   void reset() {
     transaction.discard();
+    sequence.setIndependentWrites(false);
     version = RespVersion.RESP2;
     role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
     name = "";

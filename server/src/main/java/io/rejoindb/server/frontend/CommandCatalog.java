@@ -70,6 +70,7 @@ final class CommandCatalog {
           addEntry(entries, command.getName(), command.getArity(), flag, command.getKeyPositions());
         }
       }
+      entries.replaceAll((_, entry) -> Reply.preEncode(entry));
       return entries;
     }
 

@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.records.Request;
+import io.rejoindb.records.WatchSet;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.resp.HashSlots;
@@ -55,8 +56,23 @@ final class CommandInterpreter {
     return words.getKeyword(0).equals(WATCH) ? interpretWatch(arguments) : rejectUnknown(words);
   }
 
+  /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
+  static long computeSize(byte[][] arguments) {
+    boolean isWatch =
+        arguments[0].length == WATCH.length()
+            && new LocalArguments(arguments).getKeyword(0).equals(WATCH);
+    long watchSetBytes = isWatch ? (long) WatchSet.KEY_OVERHEAD_BYTES * arguments.length : 0;
+    return Request.computeSize(arguments) + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);
+  }
+
+  /** Answers a command that was not decoded, which aborts a transaction and stops later writes. */
+  Exchange refuseCommand(Reply error) {
+    client.transaction.markFailed();
+    return Exchange.ofRefusal(error);
+  }
+
   /** Answers a command with {@code error}, which also aborts an open transaction. */
-  Exchange rejectCommand(Reply error) {
+  private Exchange rejectCommand(Reply error) {
     client.transaction.markFailed();
     return Exchange.ofReply(error);
   }
@@ -88,15 +104,14 @@ final class CommandInterpreter {
       case TRANSACTION_CONTROL, ALWAYS -> command.handler().execute(client, words);
       case NO_TRANSACTION, HANDSHAKE -> rejectWithinTransaction(command.name());
       case ORDINARY ->
-          Exchange.ofReply(
-              client.transaction.queueAction(
-                  // Replies are merged after later commands have run, which UNWATCH must not
-                  // affect.
-                  () ->
-                      command.name().equals("unwatch")
-                          ? Reply.OK
-                          : requireNonNull(command.handler().execute(client, words).findReply()),
-                  words.getSizeBytes()));
+          client.transaction.queueAction(
+              // Replies are merged after later commands have run, which UNWATCH must not
+              // affect.
+              () ->
+                  command.name().equals("unwatch")
+                      ? Reply.OK
+                      : requireNonNull(command.handler().execute(client, words).findReply()),
+              Request.computeSize(words.values()));
     };
   }
 
@@ -115,7 +130,7 @@ final class CommandInterpreter {
     }
     Request request = Request.of(command, arguments, slot);
     return client.transaction.isOpen()
-        ? Exchange.ofReply(client.transaction.queueRequest(request))
+        ? client.transaction.queueRequest(request)
         : Exchange.ofRequest(request);
   }
 

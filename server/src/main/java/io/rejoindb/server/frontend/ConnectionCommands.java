@@ -41,7 +41,7 @@ final class ConnectionCommands {
         LocalCommand.create(
             "client|setname", 3, (client, arguments) -> setName(client, arguments.getText(2))),
         LocalCommand.create("client|setinfo", 4, ConnectionCommands::executeSetInfo),
-        LocalCommand.createNoOp("client|capa", -3),
+        LocalCommand.create("client|capa", -3, ConnectionCommands::executeCapa),
         LocalCommand.createNoOp("client|no-evict", 3),
         LocalCommand.createNoOp("client|no-touch", 3));
   }
@@ -92,6 +92,14 @@ final class ConnectionCommands {
 
   private static Reply executeUnwatch(ClientState client) {
     client.transaction.unwatchKeys();
+    return Reply.OK;
+  }
+
+  /** Unknown capabilities are ignored, as in Valkey. */
+  private static Reply executeCapa(ClientState client, LocalArguments arguments) {
+    if (arguments.getKeywordsFrom(2).contains("independent-writes")) {
+      client.sequence.setIndependentWrites(true);
+    }
     return Reply.OK;
   }
 

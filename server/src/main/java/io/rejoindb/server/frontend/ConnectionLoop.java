@@ -73,4 +73,15 @@ final class ConnectionLoop {
       eventLoop.execute(() -> List.copyOf(connections).forEach(action));
     }
   }
+
+  /** Runs {@code action} on this loop, unless {@code connection} has left it by then. */
+  void executeIfPresent(ClientConnection connection, Runnable action) {
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.execute(() -> {
+        if (connections.contains(connection)) {
+          action.run();
+        }
+      });
+    }
+  }
 }

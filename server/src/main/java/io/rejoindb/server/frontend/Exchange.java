@@ -3,6 +3,9 @@ package io.rejoindb.server.frontend;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.Request;
+import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.util.concurrent.CompletableFuture;
@@ -11,20 +14,38 @@ import org.jspecify.annotations.Nullable;
 
 /** One command of a connection, from its arrival until its reply is encoded. */
 final class Exchange {
-  private static final int OVERHEAD_BYTES = 128;
+  /** Covers this object, its reservations and a short reply. */
+  static final int OVERHEAD_BYTES = 256;
+
+  /**
+   * A local reply of up to this size is kept whatever the budget, which then stops the decoding.
+   */
+  private static final int GUARANTEED_REPLY_BYTES = 8 << 10;
+
+  private static final Reply OVERLOAD_ERROR =
+      OverloadErrors.createError("no memory is left for a reply of this size; retry later");
+
+  /** Makes the client's reply from that of the leader. */
+  interface ReplyMapper {
+    /** Each reply that the mapper adds must pass through {@code localReplyReserver}. */
+    Reply mapReply(Reply leaderReply, UnaryOperator<Reply> localReplyReserver);
+  }
 
   private final @Nullable Request request;
-  private final @Nullable UnaryOperator<Reply> replyMapper;
+  private @Nullable ReplyMapper replyMapper;
   private final @Nullable CompletableFuture<Reply> futureReply;
 
   private @Nullable Reply reply;
   private RespVersion version = RespVersion.RESP2;
   private long arrivalNanos;
-  private long sizeBytes;
+  private @Nullable Reservation reservation;
+  private long localReplyBytes;
+  private boolean isRefusal;
+  private long sequenceNumber;
 
   private Exchange(
       @Nullable Request request,
-      @Nullable UnaryOperator<Reply> replyMapper,
+      @Nullable ReplyMapper replyMapper,
       @Nullable CompletableFuture<Reply> futureReply) {
     this.request = request;
     this.replyMapper = replyMapper;
@@ -34,6 +55,13 @@ final class Exchange {
   static Exchange ofReply(Reply reply) {
     Exchange exchange = new Exchange(null, null, null);
     exchange.reply = reply;
+    return exchange;
+  }
+
+  /** Answers a command that may be a write with {@code error}, and stops the writes behind it. */
+  static Exchange ofRefusal(Reply error) {
+    Exchange exchange = ofReply(error);
+    exchange.isRefusal = true;
     return exchange;
   }
 
@@ -48,15 +76,41 @@ final class Exchange {
   }
 
   /** Like {@link #ofRequest(Request)}, but the client gets the mapped reply of the leader. */
-  static Exchange ofRequest(Request request, UnaryOperator<Reply> replyMapper) {
+  static Exchange ofRequest(Request request, ReplyMapper replyMapper) {
     return new Exchange(request, replyMapper, null);
   }
 
-  /** Records the protocol that was in force after the command, its arrival time and its size. */
-  void stampArrival(RespVersion currentVersion, long nowNanos, long commandBytes) {
-    version = currentVersion;
+  /** Creates the exchange of a transaction that has only local commands. */
+  static Exchange ofLocalTransaction(ReplyMapper replyMapper) {
+    return new Exchange(null, replyMapper, null);
+  }
+
+  /**
+   * Makes this the latest exchange of {@code client}, and the owner of {@code commandReservation}.
+   */
+  void admit(ClientState client, long nowNanos, Reservation commandReservation) {
+    version = client.version;
     arrivalNanos = nowNanos;
-    sizeBytes = OVERHEAD_BYTES + (request == null ? commandBytes : request.getSizeBytes());
+    reservation = commandReservation;
+    if (request != null) {
+      sequenceNumber = client.sequence.addRequest(request);
+    } else if (replyMapper != null) {
+      reply = replyMapper.mapReply(Reply.array(), this::reserveLocalReply);
+      replyMapper = null;
+    } else if (reply != null) {
+      sequenceNumber = isRefusal ? client.sequence.addRefusal(reply) : 0;
+      reply = reserveLocalReply(reply);
+    }
+  }
+
+  /** Frees the memory of the command and its reply. */
+  void release() {
+    if (request != null) {
+      request.release(requireNonNull(reservation));
+    } else {
+      requireNonNull(reservation).release();
+    }
+    reservation = null;
   }
 
   boolean hasRequest() {
@@ -74,13 +128,24 @@ final class Exchange {
   /** Returns the reply if it is known. */
   @Nullable Reply findReply() {
     if (reply == null && request != null && isReplied(request)) {
-      reply = replyMapper == null ? request.getReply() : replyMapper.apply(request.getReply());
+      reply =
+          replyMapper == null
+              ? request.getReply()
+              : replyMapper.mapReply(request.getReply(), this::reserveLocalReply);
+      replyMapper = null;
     }
     return reply;
   }
 
+  /** Sets the reply, unless the exchange has been released. */
   void setReply(Reply finalReply) {
-    reply = finalReply;
+    if (reservation != null) {
+      reply = reserveLocalReply(finalReply);
+    }
+  }
+
+  boolean hasStreamedReply() {
+    return request != null && request.hasStreamedReply();
   }
 
   RespVersion getVersion() {
@@ -91,8 +156,26 @@ final class Exchange {
     return arrivalNanos;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  /**
+   * Returns the number in the connection's {@link io.rejoindb.records.RequestSequence}, or 0 if it
+   * has none.
+   */
+  long getSequenceNumber() {
+    return sequenceNumber;
+  }
+
+  /** Returns {@code localReply}, which takes over the memory of the arguments, or else an error. */
+  private Reply reserveLocalReply(Reply localReply) {
+    Reservation memory = requireNonNull(reservation);
+    long replyBytes = ReplySizes.estimateHeapBytes(localReply);
+    long neededBytes = Math.max(memory.getBytes(), localReplyBytes + replyBytes);
+    if (neededBytes <= GUARANTEED_REPLY_BYTES || localReply.equals(Reply.OK)) {
+      memory.forceResize(neededBytes);
+    } else if (!memory.tryResize(neededBytes)) {
+      return OVERLOAD_ERROR;
+    }
+    localReplyBytes += replyBytes;
+    return localReply;
   }
 
   private static boolean isReplied(Request request) {

@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
@@ -44,6 +45,7 @@ public final class Frontend {
   // Confined to the core's event loop.
   private @Nullable Channel listener;
   private long lastConnectionId;
+  private long stallCheckCount;
 
   private volatile boolean isServing;
   private volatile long servingEndNanos = System.nanoTime() - DRAIN_IDLE_NANOS;
@@ -70,6 +72,7 @@ public final class Frontend {
             records,
             new TopologyReplies(topology),
             new MemoryBudget(options.memoryBudgetBytes()),
+            new RequestCountLimit(),
             loops);
     topology.addOwnLeaderListener(this::onLeaderChanged);
     replica.addSessionListener(this::onLeaderChanged);
@@ -185,10 +188,11 @@ public final class Frontend {
   }
 
   private void scheduleEviction(Channel boundListener) {
-    long periodNanos = context.options().stallTimeout().toNanos() / 2;
+    long periodNanos = context.options().stallTimeout().toNanos() / StallMonitor.CHECKS_PER_TIMEOUT;
     Runnable evictStalledConnections =
         () -> {
-          if (context.memoryBudget().isExhausted()) {
+          if (++stallCheckCount % StallMonitor.CHECKS_PER_TIMEOUT == 0
+              || context.memoryBudget().isScarce()) {
             loops.executeForEach(ClientConnection::closeIfStalled);
           }
         };

@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.server.gossip.Topology;
 
 /** What all connections of a process share. Every part is thread-safe. */
@@ -14,4 +15,5 @@ record FrontendContext(
     RecordService records,
     TopologyReplies topologyReplies,
     MemoryBudget memoryBudget,
+    RequestCountLimit requestCountLimit,
     ConnectionLoops loops) {}

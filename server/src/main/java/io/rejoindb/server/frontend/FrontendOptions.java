@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param holdTimeout how long requests wait for a leader before they get {@code NOTAPPLIED}
  * @param authenticationTimeout how long a connection may stay open without authenticating
- * @param stallTimeout how long a connection may keep memory without progress while others lack it
+ * @param stallTimeout how long a connection may wait for memory, or keep it without progress while
+ *     others lack it
  * @param memoryBudgetBytes what all connections together may buffer beyond their allowances
  * @param workerLoopCount the event loops over which connections spread under load; may be 0
  */
@@ -29,7 +30,7 @@ record FrontendOptions(
         Duration.ofMillis(1_500),
         Duration.ofSeconds(10),
         Duration.ofSeconds(10),
-        10_000,
+        Math.clamp(runtime.maxMemory() / 4 / ConnectionMemory.BASE_BYTES, 1, 10_000),
         Math.min(runtime.maxMemory() / 4, 512 << 20),
         workerLoopCount);
   }

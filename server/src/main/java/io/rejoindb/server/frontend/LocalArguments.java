@@ -37,13 +37,4 @@ record LocalArguments(byte[][] values) {
       return OptionalLong.empty();
     }
   }
-
-  /** Returns roughly the memory that the arguments take. */
-  long getSizeBytes() {
-    long sizeBytes = 0;
-    for (byte[] value : values) {
-      sizeBytes += 64 + value.length;
-    }
-    return sizeBytes;
-  }
 }

@@ -2,178 +2,153 @@ package io.rejoindb.server.frontend;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.reply.ReplyEncoder;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.resp.RespEncoder;
-import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
-/** Queues the exchanges of one connection, and sends their replies in order and in batches. */
+/** Queues the exchanges of one connection, and encodes their replies in order and in slices. */
 final class ReplyWriter {
-  /**
-   * Some clients read nothing until they have sent a whole pipeline. This many bytes of replies let
-   * all but enormous ones finish.
-   */
-  private static final int MAX_UNSENT_BYTES = 32 << 20;
-
-  private static final int MIN_CHUNK_CAPACITY = 256;
-  private static final int MAX_CHUNK_CAPACITY = 64 << 10;
-  private static final int FULL_CHUNK_BYTES = 56 << 10;
+  private static final int STREAMED_SLICE_BYTES = 512 << 10;
 
   private final Channel channel;
-  private final MemoryBudget memoryBudget;
-  private final Runnable onSent;
+  private final RecordService records;
+  private final OutputQueue output;
+  private final Predicate<Exchange> isReplyWithheld;
+  private final Runnable onSliceEncoded;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+  private final ReplyEncoder encoder = new ReplyEncoder();
 
-  private @Nullable ByteBuf openChunk;
-  private int nextChunkCapacity = MIN_CHUNK_CAPACITY;
-  private long queuedRequestBytes;
-  private long unsentBytes;
-  private long encodedBytes;
-  private long unflushedBytes;
+  /** Whether {@link #encoder} has the reply of the first exchange. */
+  private boolean isReplyStarted;
 
-  /** {@code onSent} runs when the socket has taken a chunk, possibly within {@link #flush}. */
-  ReplyWriter(Channel channel, MemoryBudget memoryBudget, Runnable onSent) {
+  /** Whether another thread is using {@link #encoder} and the first exchange. */
+  private boolean isSliceRunning;
+
+  /**
+   * {@code onSliceEncoded} runs when a slice of a streamed reply has been added to {@code output}.
+   */
+  ReplyWriter(
+      Channel channel,
+      RecordService records,
+      OutputQueue output,
+      Predicate<Exchange> isReplyWithheld,
+      Runnable onSliceEncoded) {
     this.channel = channel;
-    this.memoryBudget = memoryBudget;
-    this.onSent = onSent;
+    this.records = records;
+    this.output = output;
+    this.isReplyWithheld = isReplyWithheld;
+    this.onSliceEncoded = onSliceEncoded;
   }
 
   void addExchange(Exchange exchange) {
     exchanges.add(exchange);
-    queuedRequestBytes += exchange.getSizeBytes();
   }
 
   int getQueuedCount() {
     return exchanges.size();
   }
 
-  long getQueuedRequestBytes() {
-    return queuedRequestBytes;
-  }
-
-  long getUnsentBytes() {
-    return unsentBytes;
-  }
-
-  /** Returns the bytes of replies that were encoded since the last call. */
-  long takeEncodedBytes() {
-    long bytes = encodedBytes;
-    encodedBytes = 0;
-    return bytes;
+  /** Returns whether the reply of {@code exchange} is the next one to be encoded. */
+  boolean isNext(Exchange exchange) {
+    return exchange.equals(exchanges.peek());
   }
 
   /** Returns whether every reply has been given to the socket. */
   boolean isIdle() {
-    return exchanges.isEmpty() && unsentBytes == 0 && openChunk == null;
+    return exchanges.isEmpty() && output.isEmpty();
   }
 
-  boolean hasOutputCapacity() {
-    return unsentBytes < MemoryBudget.ALLOWANCE_BYTES
-        || (unsentBytes < MAX_UNSENT_BYTES && !memoryBudget.isExhausted());
-  }
-
-  /** Returns whether no reply can be sent before a write has finished. */
-  boolean isWaitingForWrite() {
+  /** Returns whether a further reply would have to wait, for the client or for an earlier write. */
+  boolean isBlocked() {
     Exchange head = exchanges.peek();
-    return head != null
-        && head.hasRequest()
-        && head.getRequest().isWrite()
-        && !head.getRequest().isDone();
+    return isReplyStarted
+        || (head != null
+            && head.hasRequest()
+            && head.getRequest().isWrite()
+            && !head.getRequest().isDone());
+  }
+
+  boolean hasStreamedReply() {
+    return exchanges.stream().anyMatch(Exchange::hasStreamedReply);
   }
 
   /** Encodes the known replies at the head of the queue, as far as the client is taking them. */
   void encodeReadyReplies(FrontendMetrics metrics) {
     long nowNanos = 0;
-    for (Exchange head = exchanges.peek(); head != null; head = exchanges.peek()) {
-      Reply reply = head.findReply();
-      if (reply == null || !hasOutputCapacity()) {
+    for (Exchange head; !isSliceRunning && (head = exchanges.peek()) != null; ) {
+      if (!isReplyStarted) {
+        Reply reply = head.findReply();
+        if (reply == null || isReplyWithheld.test(head)) {
+          return;
+        }
+        nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
+        recordReply(head, reply, nowNanos, metrics);
+        encoder.startReply(reply, head.getVersion());
+        isReplyStarted = true;
+      }
+      if (head.hasStreamedReply()) {
+        startStreamedSlice(head);
         return;
       }
-      exchanges.remove();
-      queuedRequestBytes -= head.getSizeBytes();
-      encodeReply(reply, head.getVersion());
-      if (reply instanceof Reply.SimpleError error) {
-        countError(error, metrics);
-      } else if (head.hasRequest()) {
-        nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
-        (head.getRequest().isWrite() ? metrics.getWriteLatency() : metrics.getReadLatency())
-            .recordLatency(nowNanos - head.getArrivalNanos());
+      ByteBuf chunk = output.findOpenChunk();
+      if (chunk == null) {
+        return;
       }
+      encoder.encodeSlice(chunk, chunk.writableBytes());
+      removeFinishedExchange();
     }
   }
 
-  /** Gives all encoded replies to the socket, with one system call if it has room. */
-  void flush() {
-    writeOpenChunk();
-    if (unflushedBytes > 0) {
-      unflushedBytes = 0;
-      channel.flush();
-    }
-  }
-
-  /** Drops the replies of a closed connection. */
+  /** Drops the exchanges of a closed connection; after the running slice, if there is one. */
   void discardReplies() {
-    exchanges.clear();
-    writeOpenChunk();
-  }
-
-  /** Splits aggregates and large values: Netty copies a large buffer for every 4 MiB of growth. */
-  private void encodeReply(Reply reply, RespVersion version) {
-    switch (reply) {
-      case Reply.Array(var elements) -> {
-        RespEncoder.writeArrayHeader(getOpenChunk(), elements.size());
-        elements.forEach(element -> encodeReply(element, version));
-      }
-      case Reply.Map(var keysAndValues) -> {
-        RespEncoder.writeMapHeader(getOpenChunk(), keysAndValues.size() / 2, version);
-        keysAndValues.forEach(element -> encodeReply(element, version));
-      }
-      case Reply.Pairs pairs -> encodeReply(pairs.toArray(version), version);
-      case Reply.Bulk bulk when bulk.length() > MAX_CHUNK_CAPACITY -> encodeLargeBulk(bulk);
-      default -> reply.encode(getOpenChunk(), version);
-    }
-    if (openChunk != null && openChunk.readableBytes() >= FULL_CHUNK_BYTES) {
-      writeOpenChunk();
+    while (!isSliceRunning && !exchanges.isEmpty()) {
+      exchanges.remove().release();
     }
   }
 
-  private void encodeLargeBulk(Reply.Bulk bulk) {
-    RespEncoder.writeBulkHeader(getOpenChunk(), bulk.length());
-    for (int start = 0; start < bulk.length(); start += MAX_CHUNK_CAPACITY) {
-      writeOpenChunk();
-      int length = Math.min(MAX_CHUNK_CAPACITY, bulk.length() - start);
-      openChunk = channel.alloc().ioBuffer(MAX_CHUNK_CAPACITY);
-      openChunk.writeBytes(bulk.array(), bulk.offset() + start, length);
+  private void startStreamedSlice(Exchange head) {
+    ByteBuf chunk = output.tryAllocateChunk(STREAMED_SLICE_BYTES);
+    if (chunk != null) {
+      isSliceRunning = true;
+      records
+          .encodeSlice(head.getRequest(), () -> encoder.encodeSlice(chunk, chunk.writableBytes()))
+          .thenAcceptAsync(isEncoded -> finishStreamedSlice(chunk, isEncoded), channel.eventLoop());
     }
-    RespEncoder.writeBulkTerminator(getOpenChunk());
   }
 
-  private ByteBuf getOpenChunk() {
-    if (openChunk == null) {
-      openChunk = channel.alloc().ioBuffer(nextChunkCapacity);
+  private void finishStreamedSlice(ByteBuf chunk, boolean isEncoded) {
+    if (!isEncoded && channel.isOpen()) {
+      // RESP has no way to fail a reply that has begun.
+      // The first handler's context closes the socket at once, without waiting for TLS.
+      channel.pipeline().firstContext().close();
     }
-    return openChunk;
+    output.addChunk(chunk);
+    isSliceRunning = false;
+    if (isEncoded && channel.isOpen()) {
+      removeFinishedExchange();
+      onSliceEncoded.run();
+    } else {
+      discardReplies();
+    }
   }
 
-  private void writeOpenChunk() {
-    ByteBuf chunk = openChunk;
-    if (chunk == null) {
-      return;
+  private void removeFinishedExchange() {
+    if (encoder.isFinished()) {
+      isReplyStarted = false;
+      exchanges.remove().release();
     }
-    openChunk = null;
-    int capacity = chunk.capacity();
-    unflushedBytes += chunk.readableBytes();
-    // Sized by the whole batch: its short last chunk says little about the next batch.
-    nextChunkCapacity = Math.clamp(2 * unflushedBytes, MIN_CHUNK_CAPACITY, MAX_CHUNK_CAPACITY);
-    encodedBytes += chunk.readableBytes();
-    unsentBytes += capacity;
-    channel
-        .write(chunk)
-        .addListener(_ -> {
-          unsentBytes -= capacity;
-          onSent.run();
-        });
+  }
+
+  private static void recordReply(
+      Exchange exchange, Reply reply, long nowNanos, FrontendMetrics metrics) {
+    if (reply instanceof Reply.SimpleError error) {
+      countError(error, metrics);
+    } else if (exchange.hasRequest()) {
+      (exchange.getRequest().isWrite() ? metrics.getWriteLatency() : metrics.getReadLatency())
+          .recordLatency(nowNanos - exchange.getArrivalNanos());
+    }
   }
 
   private static void countError(Reply.SimpleError error, FrontendMetrics metrics) {

@@ -1,106 +1,135 @@
 package io.rejoindb.server.frontend;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
 import io.rejoindb.resp.RequestLimits;
 import io.rejoindb.resp.RequestTooLargeException;
 import io.rejoindb.resp.RespProtocolException;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the bytes that a connection has received into exchanges, one at a time. */
+/** Turns the bytes that a connection has received into exchanges, as far as memory is reserved. */
 final class RequestReader {
-  private static final RequestLimits OVERLOAD_LIMITS =
-      new RequestLimits(MemoryBudget.ALLOWANCE_BYTES, 2 * MemoryBudget.ALLOWANCE_BYTES, 1 << 10);
   private static final Reply OVERLOAD_ERROR =
       OverloadErrors.createError("no memory is left for a request of this size; retry later");
 
   private static final int MAX_ANONYMOUS_COMMAND_COUNT = 100;
 
-  private final ClientState client;
-  private final CommandInterpreter interpreter;
-  private final RequestDecoder decoder = new RequestDecoder(RequestLimits.UNAUTHENTICATED);
-  private final ArrayDeque<ByteBuf> input = new ArrayDeque<>(2);
+  /** Is reserved ahead of need, so that most small requests take no lock. */
+  private static final int CREDIT_BYTES = 2 << 10;
 
+  private final ClientState client;
+  private final InputQueue input;
+  private final Runnable onMemoryAvailable;
+  private final CommandInterpreter interpreter;
+  private final RequestDecoder decoder =
+      new RequestDecoder(RequestLimits.UNAUTHENTICATED, this::tryReserve);
+
+  /** Covers the request that is being decoded. */
+  private final Reservation reservation;
+
+  /** A decoded request that waits for the memory of its exchange. */
+  private byte @Nullable [][] decodedArguments;
+
+  private boolean mayWaitForMemory;
+  private boolean isWaitOver;
   private int anonymousCommandCount;
 
-  RequestReader(ClientState client) {
+  /** {@code onMemoryAvailable} runs on any thread, and must schedule a {@link #readExchange}. */
+  RequestReader(ClientState client, InputQueue input, Runnable onMemoryAvailable) {
     this.client = client;
-    this.interpreter = new CommandInterpreter(client);
+    this.input = input;
+    this.onMemoryAvailable = onMemoryAvailable;
+    interpreter = new CommandInterpreter(client);
+    reservation = client.memory.requests().createReservation();
   }
 
-  /** Takes ownership of {@code bytes}. */
-  void addInput(ByteBuf bytes) {
-    input.add(bytes);
-  }
-
-  /** Returns whether received bytes wait to be decoded. */
+  /** Returns whether received bytes wait to become an exchange. */
   boolean hasInput() {
-    return !input.isEmpty();
+    return !input.isEmpty() || decodedArguments != null;
   }
 
-  /** Returns the memory of undecoded input, of an incomplete request and of a transaction. */
-  long getBufferedBytes() {
-    ByteBuf bytes = input.isEmpty() ? Unpooled.EMPTY_BUFFER : input.element();
-    return (long) input.size() * bytes.capacity()
-        + decoder.getPendingBytes()
-        + client.transaction.getSizeBytes();
+  /** Returns whether every received byte belongs to an exchange. */
+  boolean isBetweenRequests() {
+    return !hasInput() && !decoder.hasPartialRequest();
   }
 
-  /** Returns the next exchange, or null if the input holds no further complete request. */
-  @Nullable Exchange readExchange(long nowNanos, FrontendMetrics metrics) {
-    RequestLimits limits = chooseLimits();
-    decoder.setLimits(limits);
+  boolean isWaitingForMemory() {
+    return reservation.isWaiting();
+  }
+
+  /** Makes the next {@link #readExchange} refuse the request that waits for memory. */
+  void endWaitForMemory() {
+    isWaitOver = true;
+  }
+
+  /**
+   * Returns the next exchange, or null if the input holds no complete request or memory is short.
+   *
+   * @param isOldest whether the connection has no earlier exchange, whose end would free memory
+   */
+  @Nullable Exchange readExchange(boolean isOldest, long nowNanos, FrontendMetrics metrics) {
+    mayWaitForMemory = isOldest && client.role != null;
+    decoder.setLimits(client.role == null ? RequestLimits.UNAUTHENTICATED : RequestLimits.DEFAULT);
+    long sizeBytes = Exchange.OVERHEAD_BYTES;
     Exchange exchange;
-    long commandBytes = 0;
     try {
-      byte[][] arguments = decodeRequest();
-      if (arguments == null) {
-        return null;
+      if (isWaitOver) {
+        exchange = refuseWaitingRequest();
+      } else {
+        byte[][] arguments =
+            decodedArguments != null ? decodedArguments : input.decodeRequest(decoder);
+        decodedArguments = arguments;
+        sizeBytes += arguments == null ? 0 : CommandInterpreter.computeSize(arguments);
+        if (arguments == null || !tryReserve(sizeBytes)) {
+          return null;
+        }
+        exchange = interpreter.interpretCommand(arguments);
       }
-      exchange = interpreter.interpretCommand(arguments);
-      commandBytes = exchange.hasRequest() ? 0 : new LocalArguments(arguments).getSizeBytes();
     } catch (RequestTooLargeException e) {
-      exchange =
-          interpreter.rejectCommand(
-              limits.equals(OVERLOAD_LIMITS)
-                  ? OVERLOAD_ERROR
-                  : Reply.error("ERR " + e.getMessage()));
+      exchange = interpreter.refuseCommand(Reply.error("ERR " + e.getMessage()));
     } catch (RespProtocolException e) {
       metrics.addCount(FrontendCounter.PROTOCOL_ERRORS, 1);
       client.isQuitting = true;
       exchange = Exchange.ofReply(Reply.error("ERR " + e.getMessage()));
     }
+    decodedArguments = null;
     anonymousCommandCount = client.role == null ? anonymousCommandCount + 1 : 0;
     client.isQuitting |= anonymousCommandCount >= MAX_ANONYMOUS_COMMAND_COUNT;
-    exchange.stampArrival(client.version, nowNanos, commandBytes);
+    exchange.admit(client, nowNanos, splitReservation(sizeBytes));
     return exchange;
   }
 
   void discardInput() {
-    while (!input.isEmpty()) {
-      input.remove().release();
-    }
+    input.discardAll();
+    decodedArguments = null;
+    var _ = decoder.tryDiscardRequest();
+    reservation.release();
   }
 
-  private RequestLimits chooseLimits() {
-    if (client.role == null) {
-      return RequestLimits.UNAUTHENTICATED;
-    }
-    return client.context.memoryBudget().isExhausted() ? OVERLOAD_LIMITS : RequestLimits.DEFAULT;
+  private Exchange refuseWaitingRequest() {
+    isWaitOver = false;
+    client.isQuitting |= !decoder.tryDiscardRequest();
+    reservation.release();
+    return interpreter.refuseCommand(OVERLOAD_ERROR);
   }
 
-  private byte @Nullable [][] decodeRequest() {
-    byte[][] arguments = null;
-    while (arguments == null && !input.isEmpty()) {
-      arguments = decoder.decode(input.element());
-      if (!input.element().isReadable()) {
-        input.remove().release();
-      }
-    }
-    return arguments;
+  private boolean tryReserve(long bytes) {
+    return bytes <= reservation.getBytes()
+        || reservation.tryResize(bytes + CREDIT_BYTES)
+        || (mayWaitForMemory
+            ? reservation.resizeOrWait(bytes, onMemoryAvailable)
+            : reservation.tryResize(bytes));
+  }
+
+  /** Returns the reservation of a new exchange, less what the transaction keeps of the command. */
+  private Reservation splitReservation(long sizeBytes) {
+    reservation.forceResize(
+        Math.clamp(reservation.getBytes(), sizeBytes, sizeBytes + CREDIT_BYTES));
+    Reservation part = client.memory.requests().createReservation();
+    reservation.transferTo(part, sizeBytes);
+    client.transaction.settleReservation(part);
+    return part;
   }
 }

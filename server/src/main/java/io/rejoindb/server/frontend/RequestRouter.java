@@ -7,6 +7,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.RecordPipeline;
 import io.rejoindb.records.Request;
+import io.rejoindb.records.RequestSequence;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.util.ArrayDeque;
@@ -28,10 +29,18 @@ final class RequestRouter implements RecordPipeline.Listener {
   private static final Reply SHUTDOWN_UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME this replica shut down before the write committed");
 
+  /** What a router needs from its connection. */
+  interface Connection extends RecordPipeline.Listener {
+    /**
+     * Returns whether a deferred request now has its memory. If not, progress follows when it may.
+     */
+    boolean reserveReplyMemory(Exchange exchange);
+  }
+
   private final FrontendContext context;
   private final ConnectionLoop loop;
   private final ClientState client;
-  private final RecordPipeline.Listener connection;
+  private final Connection connection;
   private final RecordPipeline pipeline;
 
   // In the order of arrival: rejected, then submitted, then held.
@@ -46,10 +55,7 @@ final class RequestRouter implements RecordPipeline.Listener {
   private boolean isClosed;
 
   RequestRouter(
-      FrontendContext context,
-      ConnectionLoop loop,
-      ClientState client,
-      RecordPipeline.Listener connection) {
+      FrontendContext context, ConnectionLoop loop, ClientState client, Connection connection) {
     this.context = context;
     this.loop = loop;
     this.client = client;
@@ -58,6 +64,9 @@ final class RequestRouter implements RecordPipeline.Listener {
   }
 
   void addExchange(Exchange exchange) {
+    if (exchange.getRequest().refuseIfBehindRefusal()) {
+      return;
+    }
     if (held.isEmpty() && canSubmit()) {
       submit(exchange);
     } else {
@@ -76,9 +85,7 @@ final class RequestRouter implements RecordPipeline.Listener {
     }
     acceptReachedWatermark();
     if (canSubmit()) {
-      while (!held.isEmpty()) {
-        submit(held.remove());
-      }
+      submitHeldRequests();
       return;
     }
     // Requests in flight may yet come back. They go first, and so do their redirections.
@@ -121,7 +128,7 @@ final class RequestRouter implements RecordPipeline.Listener {
     cancelHoldTimer();
     for (Exchange exchange : submitted) {
       Request request = exchange.getRequest();
-      if (exchange.findReply() == null) {
+      if (!request.isDone() || request.getOutcome() != Request.Outcome.REPLIED) {
         exchange.setReply(
             request.isWrite() && !request.isDone() ? SHUTDOWN_UNKNOWN_ERROR : SHUTDOWN_ERROR);
       }
@@ -129,6 +136,8 @@ final class RequestRouter implements RecordPipeline.Listener {
     submitted.clear();
     refuseAll(rejected, _ -> SHUTDOWN_ERROR);
     refuseAll(held, _ -> SHUTDOWN_ERROR);
+    // Paused reads must complete, to release their memory.
+    pipeline.flush();
   }
 
   @Override
@@ -140,7 +149,7 @@ final class RequestRouter implements RecordPipeline.Listener {
 
   @Override
   public boolean canAcceptReplies() {
-    return !isClosed && connection.canAcceptReplies();
+    return isClosed || connection.canAcceptReplies();
   }
 
   private boolean canSubmit() {
@@ -163,7 +172,24 @@ final class RequestRouter implements RecordPipeline.Listener {
     }
   }
 
+  private void submitHeldRequests() {
+    for (Exchange next; (next = held.peek()) != null; held.remove()) {
+      Request request = next.getRequest();
+      if (request.refuseIfBehindRefusal()) {
+        continue;
+      }
+      if (request.needsReplyMemory() && !connection.reserveReplyMemory(next)) {
+        cancelHoldTimer();
+        return;
+      }
+      submit(next);
+    }
+  }
+
   private void submit(Exchange exchange) {
+    if (submitted.isEmpty()) {
+      client.sequence.endDeferral();
+    }
     submitted.add(exchange);
     pipeline.submit(exchange.getRequest());
   }
@@ -171,18 +197,22 @@ final class RequestRouter implements RecordPipeline.Listener {
   private void collectFinishedRequests() {
     while (!submitted.isEmpty() && submitted.element().getRequest().isDone()) {
       Exchange exchange = submitted.remove();
-      if (exchange.getRequest().getOutcome() == Request.Outcome.NOT_LEADER) {
+      if (exchange.getRequest().getOutcome() != Request.Outcome.REPLIED) {
         rejected.add(exchange);
       } else if (held.isEmpty() && rejected.isEmpty()) {
         cancelHoldTimer();
       }
     }
     if (submitted.isEmpty() && !rejected.isEmpty()) {
+      boolean isDeferral = rejected.getLast().getRequest().getOutcome() == Request.Outcome.DEFERRED;
       while (!rejected.isEmpty()) {
         held.addFirst(rejected.removeLast());
       }
-      isSubmissionPaused = true;
-      scheduleResubmission();
+
+      if (!isDeferral) {
+        isSubmissionPaused = true;
+        scheduleResubmission();
+      }
     }
   }
 
@@ -254,7 +284,16 @@ final class RequestRouter implements RecordPipeline.Listener {
   private static void refuseAll(ArrayDeque<Exchange> exchanges, IntFunction<Reply> replyForSlot) {
     while (!exchanges.isEmpty()) {
       Exchange exchange = exchanges.remove();
-      exchange.setReply(replyForSlot.apply(exchange.getRequest().getSlot()));
+      Request request = exchange.getRequest();
+      if (request.refuseIfBehindRefusal()) {
+        continue;
+      }
+      Reply error = replyForSlot.apply(request.getSlot());
+      if (RequestSequence.isNotApplied(error)) {
+        request.completeWithError(error);
+      } else {
+        exchange.setReply(error);
+      }
     }
   }
 

@@ -2,12 +2,15 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.records.Request;
 import io.rejoindb.records.WatchSet;
+import io.rejoindb.records.memory.MemoryAccount;
+import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +28,38 @@ final class Transaction {
   /** A command such as {@code PING}, which runs only if the transaction does. */
   private record QueuedAction(Supplier<Reply> action) implements QueuedCommand {}
 
+  private final Reservation reservation;
   private @Nullable List<QueuedCommand> queue;
   private @Nullable WatchSet watchSet;
   private long sizeBytes;
+  private long watchedBytes;
   private boolean hasFailed;
+
+  Transaction(MemoryAccount account) {
+    reservation = account.createReservation();
+  }
 
   boolean isOpen() {
     return queue != null;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  /**
+   * Takes from {@code commandReservation} what the last command has added to the queue or the
+   * watched keys, or gives it what that command has removed, as {@code EXEC} does.
+   */
+  void settleReservation(Reservation commandReservation) {
+    long addedBytes = sizeBytes + watchedBytes - reservation.getBytes();
+    if (addedBytes >= 0) {
+      commandReservation.transferTo(reservation, addedBytes);
+    } else {
+      reservation.transferTo(commandReservation, -addedBytes);
+    }
+  }
+
+  /** Frees the memory, when the connection has closed. */
+  void release() {
+    discard();
+    reservation.release();
   }
 
   Reply begin() {
@@ -52,11 +76,16 @@ final class Transaction {
     if (watchSet == null) {
       watchSet = new WatchSet();
     }
+    for (int index = 1; index < arguments.length; index++) {
+      watchedBytes += WatchSet.KEY_OVERHEAD_BYTES + arguments[index].length;
+    }
+    watchedBytes = Math.min(watchedBytes, WatchSet.MAX_SIZE_BYTES);
     return Request.watch(watchSet, arguments, slot);
   }
 
   void unwatchKeys() {
     watchSet = null;
+    watchedBytes = 0;
   }
 
   /** Makes an open transaction abort at {@code EXEC}, because one of its commands was refused. */
@@ -68,11 +97,11 @@ final class Transaction {
     }
   }
 
-  Reply queueRequest(Request request) {
+  Exchange queueRequest(Request request) {
     return queueCommand(new QueuedRequest(request), request.getSizeBytes());
   }
 
-  Reply queueAction(Supplier<Reply> action, long actionBytes) {
+  Exchange queueAction(Supplier<Reply> action, long actionBytes) {
     return queueCommand(new QueuedAction(action), actionBytes);
   }
 
@@ -94,21 +123,22 @@ final class Transaction {
   /** Ends the transaction, if there is one, and forgets the watched keys. */
   void discard() {
     queue = null;
-    watchSet = null;
+    unwatchKeys();
     sizeBytes = 0;
     hasFailed = false;
   }
 
-  private Reply queueCommand(QueuedCommand command, long commandBytes) {
+  private Exchange queueCommand(QueuedCommand command, long commandBytes) {
     if (sizeBytes + commandBytes > MAX_SIZE_BYTES) {
       markFailed();
-      return Reply.error("ERR the transaction exceeds the limit of " + MAX_SIZE_BYTES + " bytes");
+      return Exchange.ofRefusal(
+          Reply.error("ERR the transaction exceeds the limit of " + MAX_SIZE_BYTES + " bytes"));
     }
     if (queue != null && !hasFailed) {
       queue.add(command);
       sizeBytes += commandBytes;
     }
-    return QUEUED;
+    return Exchange.ofReply(QUEUED);
   }
 
   private Exchange createExchange(List<QueuedCommand> commands) {
@@ -126,15 +156,16 @@ final class Transaction {
         > 1) {
       return Exchange.ofReply(Errors.CROSS_SLOT);
     }
+    Exchange.ReplyMapper mapper = (reply, reserver) -> mergeReplies(commands, reply, reserver);
     if (requests.isEmpty() && watchSet == null) {
-      return Exchange.ofReply(mergeReplies(commands, Reply.array()));
+      return Exchange.ofLocalTransaction(mapper);
     }
-    return Exchange.ofRequest(
-        Request.exec(requests, watchSet), reply -> mergeReplies(commands, reply));
+    return Exchange.ofRequest(Request.exec(requests, watchSet), mapper);
   }
 
   /** Runs the local commands if the data commands ran, and puts all replies in order. */
-  private static Reply mergeReplies(List<QueuedCommand> commands, Reply execReply) {
+  private static Reply mergeReplies(
+      List<QueuedCommand> commands, Reply execReply, UnaryOperator<Reply> localReplyReserver) {
     if (!(execReply instanceof Reply.Array(List<Reply> dataReplies))) {
       return execReply;
     }
@@ -142,7 +173,9 @@ final class Transaction {
     List<Reply> replies = new ArrayList<>(commands.size());
     for (QueuedCommand command : commands) {
       replies.add(
-          command instanceof QueuedAction(var action) ? action.get() : remainingReplies.next());
+          command instanceof QueuedAction(var action)
+              ? localReplyReserver.apply(action.get())
+              : remainingReplies.next());
     }
     return Reply.array(replies);
   }

@@ -83,6 +83,10 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     sessionListener.run();
   }
 
+  void closeStore() throws IOException {
+    store.close();
+  }
+
   synchronized void stopCommitting() {
     hasQuorum = false;
   }

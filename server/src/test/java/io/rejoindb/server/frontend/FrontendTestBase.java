@@ -3,6 +3,7 @@ package io.rejoindb.server.frontend;
 import io.rejoindb.server.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,17 @@ abstract class FrontendTestBase {
   void startLeader() throws IOException {
     startFollower();
     server.replica.startServing();
+  }
+
+  void startLeaderWithBudget(long budgetBytes) throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(new FrontendOptions(minute, minute, minute, 1_000, budgetBytes, 1), false);
+    server.replica.startServing();
+  }
+
+  static long getReservedBytes(RespSocket socket) throws IOException {
+    return Long.parseLong(
+        socket.call("INFO memory").replaceAll("(?s).*mem_clients_normal:(\\d+).*", "$1"));
   }
 
   @AfterEach

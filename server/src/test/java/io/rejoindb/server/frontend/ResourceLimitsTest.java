@@ -70,7 +70,7 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     client.send(Collections.nCopies(1_000, "GET b").toArray(String[]::new));
     RespSocket observer = server.connect();
-    await().until(() -> getReservedBytes(observer) > 16 << 20);
+    await().until(() -> getReservedBytes(observer) > 256 << 10);
 
     for (int replyIndex = 0; replyIndex < 1_000; replyIndex++) {
       assertThat(getReservedBytes(observer)).isLessThan(40 << 20);
@@ -80,18 +80,46 @@ class ResourceLimitsTest extends FrontendTestBase {
   }
 
   @Test
-  void servesSmallRequestsWhileMemoryIsExhausted() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 10, 1 << 20, 1), false);
-    server.replica.startServing();
-    client.call("SET b 0");
-
+  void servesOtherClientsWhileAPartialRequestExceedsTheBudget() throws IOException {
+    startLeaderWithBudget(1 << 20);
     server.connect().sendRaw(INCOMPLETE_SET);
     await().until(() -> getReservedBytes(client) > 1 << 20);
 
-    var replies = client.callAll(LARGE_SET, "INCR b");
-    assertThat(replies.getFirst()).startsWith("-NOTAPPLIED overload");
-    assertThat(replies.getLast()).isEqualTo("1");
+    assertThat(client.callAll(LARGE_SET, "INCR c")).containsExactly("OK", "1");
     assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+  }
+
+  @Test
+  void servesOtherClientsBesideReadersThatTakeNothing() throws IOException {
+    startLeaderWithBudget(4 << 20);
+    client.call("SET c " + "v".repeat(1 << 20));
+    for (int index = 0; index < 20; index++) {
+      server.connect().send(Collections.nCopies(60, "GET c").toArray(String[]::new));
+    }
+    await().until(() -> getReservedBytes(client) > 2 << 20);
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(client.call(LARGE_SET)).isEqualTo("OK");
+      assertThat(client.call("GET b")).hasSize(100_000);
+      assertThat(getReservedBytes(client)).isLessThanOrEqualTo(4 << 20);
+    }
+  }
+
+  @Test
+  void countsWatchedKeysAndQueuedCommandsUntilTheyAreDropped() throws IOException {
+    startLeader();
+    RespSocket observer = server.connect();
+
+    client.call(
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> " {b}" + index)
+            .collect(Collectors.joining("", "WATCH", "")));
+    assertThat(getReservedBytes(observer)).isGreaterThan(2_500_000);
+    client.callAll("MULTI", "SET b " + "x".repeat(2_000_000));
+    assertThat(getReservedBytes(observer)).isGreaterThan(4_500_000);
+
+    client.call("DISCARD");
+    await().until(() -> getReservedBytes(observer) == 0);
   }
 
   @Test
@@ -113,12 +141,14 @@ class ResourceLimitsTest extends FrontendTestBase {
   void limitsTheDecodedRequestsOfAllConnectionsAndLosesNone() throws IOException {
     startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 100, 64 << 20, 0), false);
     String[] pipeline = Collections.nCopies(2_048, "GET b").toArray(String[]::new);
-    for (int index = 0; index < MemoryBudget.MAX_REQUEST_COUNT / pipeline.length; index++) {
+    for (int index = 0; index < RequestCountLimit.MAX_REQUEST_COUNT / pipeline.length; index++) {
       server.connect().send(pipeline);
     }
     await()
-        .until(() -> server.getCount(FrontendCounter.COMMANDS) == MemoryBudget.MAX_REQUEST_COUNT);
-    int expectedCount = MemoryBudget.MAX_REQUEST_COUNT + MemoryBudget.ALLOWANCE_REQUEST_COUNT;
+        .until(
+            () -> server.getCount(FrontendCounter.COMMANDS) == RequestCountLimit.MAX_REQUEST_COUNT);
+    int expectedCount =
+        RequestCountLimit.MAX_REQUEST_COUNT + RequestCountLimit.ALLOWANCE_REQUEST_COUNT;
 
     client.send(pipeline);
     await().until(() -> server.getCount(FrontendCounter.COMMANDS) >= expectedCount);
@@ -185,7 +215,7 @@ class ResourceLimitsTest extends FrontendTestBase {
     client.send("SET b " + value);
     client.send(Collections.nCopies(200, "GET b").toArray(String[]::new));
     client.shutdownOutput();
-    await().until(() -> getReservedBytes(observer) > 8 << 20);
+    await().until(() -> getReservedBytes(observer) > 512 << 10);
 
     assertThat(client.receive()).isEqualTo("OK");
     assertThat(client.receive(200)).allMatch(value::equals);
@@ -247,9 +277,5 @@ class ResourceLimitsTest extends FrontendTestBase {
       replies.add(socket.receive());
     }
     assertThat(replies).doesNotHaveDuplicates().contains("1", "400");
-  }
-
-  private static long getReservedBytes(RespSocket socket) throws IOException {
-    return Long.parseLong(socket.call("INFO memory").replaceAll("[^0-9]", ""));
   }
 }

@@ -1,0 +1,91 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.resp.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** The memory and the snapshot that one reply holds, from its execution until it is encoded. */
+public final class ReplyResources {
+  /** A reply of up to this size is covered by the reservation of its request. */
+  private static final int PREPAID_BYTES = 128;
+
+  /** The reservation grows in steps, so that most elements of a reply take no lock. */
+  private static final int STEP_BYTES = 1 << 10;
+
+  private final Reservation reservation;
+  private @Nullable SnapshotPin pin;
+  private long heldBytes;
+
+  public ReplyResources(Reservation reservation) {
+    this.reservation = reservation;
+  }
+
+  public Reservation getReservation() {
+    return reservation;
+  }
+
+  /** Returns the pin of a reply that has streamed parts, or null for any other. */
+  public @Nullable SnapshotPin findPin() {
+    return pin;
+  }
+
+  /** Forgets the reply, but keeps the reservation for the next attempt. */
+  public void reset() {
+    heldBytes = 0;
+    if (pin != null) {
+      pin.release();
+      pin = null;
+    }
+  }
+
+  /**
+   * Resizes the reservation to the size of the finished {@code reply}. That frees what was read
+   * only to compute it, and covers the small parts that commands do not count, such as errors.
+   *
+   * @throws MemoryShortageException if the reply needs more memory than is available now
+   */
+  public void finishReply(Reply reply) {
+    long replyBytes = ReplySizes.estimateHeapBytes(reply);
+    long neededBytes =
+        computeReservation(pin == null ? replyBytes : Math.max(replyBytes, heldBytes));
+    if (!reservation.tryResize(neededBytes)) {
+      throw new MemoryShortageException(neededBytes);
+    }
+  }
+
+  public void release() {
+    reset();
+    reservation.release();
+  }
+
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  SnapshotPin getOrCreatePin() {
+    if (pin == null) {
+      pin = new SnapshotPin();
+    }
+    return pin;
+  }
+
+  /** Reserves room for {@code bytes} more, if the budget has it. */
+  boolean tryReserve(long bytes) {
+    long neededBytes = computeReservation(heldBytes + bytes);
+    return neededBytes <= reservation.getBytes() || reservation.tryResize(neededBytes);
+  }
+
+  void holdBytes(long bytes) {
+    RecordLimits.checkReadBytes(heldBytes + bytes, RecordLimits.MAX_HELD_BYTES);
+    if (!tryReserve(bytes)) {
+      throw new MemoryShortageException(computeReservation(heldBytes + bytes));
+    }
+    heldBytes += bytes;
+  }
+
+  private static long computeReservation(long bytes) {
+    return bytes <= PREPAID_BYTES ? 0 : Math.ceilDiv(bytes, STEP_BYTES) * STEP_BYTES;
+  }
+}

@@ -1,0 +1,58 @@
+package io.rejoindb.records.keyspace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.ScanOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Reads elements from the rows of one range, in ascending order, with no cursor between slices. */
+abstract class RowScanReader extends ElementReader {
+  private RowRange remainingRange;
+  private @Nullable RowCursor cursor;
+  private @Nullable RowKey currentKey;
+  private boolean isRowConsumed;
+
+  RowScanReader(RowRange range) {
+    remainingRange = range;
+  }
+
+  /** Returns a cursor at the first row that is not consumed, which must exist. */
+  final RowCursor seekRow(KeyspaceReader keyspace) {
+    if (cursor == null) {
+      cursor = keyspace.getRows().openCursor(remainingRange, ScanOrder.ASCENDING);
+    } else if (!isRowConsumed) {
+      return cursor;
+    }
+    if (!cursor.advance()) {
+      throw new IllegalStateException("a range has fewer rows than its reply has announced");
+    }
+    currentKey = cursor.getKey();
+    isRowConsumed = false;
+    return cursor;
+  }
+
+  /** Returns the key of the row that {@link #seekRow} has found. */
+  final RowKey getRowKey() {
+    return requireNonNull(currentKey);
+  }
+
+  final void consumeRow() {
+    isRowConsumed = true;
+  }
+
+  @Override
+  final void suspend() {
+    if (currentKey != null) {
+      remainingRange =
+          remainingRange.startAt(isRowConsumed ? currentKey.getSuccessor() : currentKey);
+      currentKey = null;
+    }
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.rejoindb.server.frontend;
+
+import io.netty.channel.Channel;
+import io.rejoindb.records.RequestSequence;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds the end of a pipeline in which a write was refused, up to which later writes are refused.
+ *
+ * <p>RESP does not mark that end, and the rest of the pipeline may still be in transit. The refusal
+ * is therefore withheld until the client pauses between two requests: whatever it has sent without
+ * knowing of the refusal is refused, and a retry never is.
+ */
+final class PipelineRefusal {
+  /**
+   * Counting checks, not time, keeps a pause of this process from passing for one of the client.
+   */
+  private static final long CHECK_INTERVAL_MILLIS = 10;
+
+  private static final int PAUSE_CHECK_COUNT = 10;
+
+  /** A connection that many callers share never pauses, but is often between two requests. */
+  private static final int MAX_BOUNDARY_CHECK_COUNT = 50;
+
+  private final Channel channel;
+  private final RequestSequence sequence;
+  private final RequestReader reader;
+  private final Runnable onChange;
+  private boolean isActive;
+  private int silentCheckCount;
+  private int boundaryCheckCount;
+
+  /** {@code onChange} runs when a withheld reply may be sent. */
+  PipelineRefusal(
+      Channel channel, RequestSequence sequence, RequestReader reader, Runnable onChange) {
+    this.channel = channel;
+    this.sequence = sequence;
+    this.reader = reader;
+    this.onChange = onChange;
+  }
+
+  /** Returns whether a check is scheduled on the connection's present event loop. */
+  boolean isActive() {
+    return isActive;
+  }
+
+  void recordInput() {
+    silentCheckCount = 0;
+  }
+
+  /** Returns whether the reply of {@code head}, the connection's oldest exchange, must wait. */
+  boolean withholdReply(Exchange head) {
+    if (!sequence.isInOpenRefusal(head.getSequenceNumber())) {
+      return false;
+    }
+    if (!isActive) {
+      isActive = true;
+      silentCheckCount = 0;
+      boundaryCheckCount = 0;
+      scheduleCheck();
+    }
+    // Undecoded input waits for the memory of the earlier exchanges.
+    return !reader.hasInput() && silentCheckCount < PAUSE_CHECK_COUNT;
+  }
+
+  private void scheduleCheck() {
+    channel.eventLoop().schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void checkInput() {
+    boolean isAtBoundary = reader.isBetweenRequests();
+    silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
+    boundaryCheckCount += isAtBoundary ? 1 : 0;
+    if (isAtBoundary
+        && (silentCheckCount >= PAUSE_CHECK_COUNT
+            || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
+      isActive = false;
+      sequence.endRefusal();
+    } else if (channel.isOpen()) {
+      scheduleCheck();
+    }
+    onChange.run();
+  }
+}

@@ -1,0 +1,84 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.rejoindb.consensus.port.ProposalCallback;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No write of a pipeline is applied behind one that was refused. */
+class PipelineRefusalTest extends FrontendTestBase {
+  private static final String OVERSIZED_SET = "SET {b}large " + "x".repeat((8 << 20) + 1);
+
+  @Test
+  void refusesTheWritesBehindAnOversizedOneButNotTheRetry() throws IOException {
+    startLeader();
+
+    var replies =
+        client.callAll(
+            "SET b 1", OVERSIZED_SET, "SET b 2", "MULTI", "SET c 3", "EXEC", "GET b", "GET c");
+
+    assertThat(listCodes(replies))
+        .containsExactly("OK", "-ERR", "-NOTAPPLIED", "OK", "QUEUED", "-NOTAPPLIED", "1", "nil");
+    assertThat(client.call("SET b 2")).isEqualTo("OK");
+  }
+
+  @Test
+  void refusalCoversAPipelineThatIsLongerThanTheQueue() throws IOException {
+    startLeader();
+    List<String> commands = new ArrayList<>(Collections.nCopies(20_000, "INCR b"));
+    commands.addFirst(OVERSIZED_SET);
+
+    var replies = client.callAll(commands.toArray(String[]::new));
+
+    assertThat(listCodes(replies)).containsOnly("-ERR", "-NOTAPPLIED");
+    assertThat(client.call("GET b")).isEqualTo("nil");
+  }
+
+  @Test
+  void refusalCoversAWriteThatWasPartlyReceived() throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    client.sendRaw("SET b 1\r\nSET {b}done");
+    assertThat(client.receive()).startsWith("-NOTAPPLIED no leader");
+
+    server.replica.startServing();
+    client.sendRaw(" 1\r\n");
+
+    assertThat(client.receive()).startsWith("-NOTAPPLIED");
+    assertThat(client.callAll("GET {b}done", "SET b 1")).containsExactly("nil", "OK");
+  }
+
+  @Test
+  void writeBehindOneOfUnknownOutcomeIsNotSubmittedAgain() throws IOException {
+    startLeader();
+    server.replica.stopCommitting();
+    client.sendRaw("SET b 1\r\nSET {b}done");
+    await().until(server.replica::hasUncommittedProposal);
+
+    server.replica.stopServing(ProposalCallback::onOutcomeUnknown);
+    server.replica.startServing();
+    client.sendRaw(" 1\r\n");
+
+    assertThat(listCodes(client.receive(2))).containsExactly("-UNKNOWNOUTCOME", "-NOTAPPLIED");
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void independentWritesPassARefusal() throws IOException {
+    startLeader();
+
+    var replies = client.callAll("CLIENT CAPA independent-writes", OVERSIZED_SET, "SET b 1");
+
+    assertThat(listCodes(replies)).containsExactly("OK", "-ERR", "OK");
+  }
+
+  private static List<String> listCodes(List<String> replies) {
+    return replies.stream().map(reply -> reply.split(" ", 2)[0]).toList();
+  }
+}
