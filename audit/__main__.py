@@ -12,14 +12,18 @@ import tempfile
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 
-from . import bulk_faults, faults, small_disk
+from . import bulk_faults, clock_faults, faults, small_disk
 from .history import History
 from .report import check_history
 from .run import run_audit
 
 REPOSITORY_ROOT = pathlib.Path(__file__).resolve().parent.parent
 PORTS_PER_RUN = 150
-FAULTS = {fault.__name__: fault for fault in faults.FAULTS + bulk_faults.FAULTS + small_disk.FAULTS}
+FAULTS = {
+    fault.__name__: fault
+    for module in (faults, bulk_faults, clock_faults, small_disk)
+    for fault in module.FAULTS
+}
 
 
 def parse_arguments():

@@ -8,6 +8,8 @@ import time
 import urllib.error
 import urllib.request
 
+from . import clock_faults
+
 WITNESS_NAME = "audit-witness-0"
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -39,6 +41,7 @@ class Cluster:
         last_port = max(self.ports.values())
         self._spare_ports = itertools.cycle(range(last_port + 3, last_port + 60, 3))
         (directory / "logs").mkdir()
+        self._environment = clock_faults.build_library(directory)
 
     @property
     def has_witness(self):
@@ -69,7 +72,9 @@ class Cluster:
             command += ["--config", config_path or self._config_path, "--name", name]
             command += ["--volume", self.volumes[name]]
             with open(log_path, "w") as log:
-                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+                self.processes[name] = subprocess.Popen(
+                    command, stdout=log, stderr=log, env=self._environment
+                )
             self.log_paths[name] = log_path
             self._started_processes.append(self.processes[name])
 
@@ -120,6 +125,12 @@ class Cluster:
 
     def is_ready(self, name):
         return self.request_http(name, "/probes/ready")[0] == 200
+
+    def wait_for_clock_skew(self, name, skew_seconds):
+        def is_reported():
+            return skew_seconds in map(round, self.read_metric(name, "clock_skew_seconds{"))
+
+        wait_until(is_reported, f"{name} reports a clock skew of {skew_seconds} s")
 
     def wait_until_ready(self, names):
         for name in names:

@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "More than 1% of the fsyncs of {{ $labels.member }} take over 10 ms"
+      - alert: RejoindbClockSkew
+        expr: abs(rejoindb_clock_skew_seconds) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.member }} is wrong by {{ $value | humanizeDuration }}"
       - alert: RejoindbMemberUnproven
         expr: min by (job, member) (rejoindb_proven) == 0
         for: 30m

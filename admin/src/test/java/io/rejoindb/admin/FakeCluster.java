@@ -238,7 +238,8 @@ public final class FakeCluster implements ProcessGateway {
         leading,
         null,
         followers,
-        process.obstacle);
+        process.obstacle,
+        process.clockSkewMicros);
   }
 
   private static FollowerStatus createFollower(FakeProcess process) {

@@ -43,6 +43,7 @@ public final class FakeProcess {
   public Term term = new Term(1);
   public long lastIndex;
   public RecoveryObstacle obstacle;
+  public Long clockSkewMicros;
 
   FakeProcess(MemberName name, MemberKind kind, Address address) {
     this.name = name;

@@ -182,6 +182,7 @@ public final class Replica {
           false,
           member.getLeaderHint(),
           List.of(),
+          null,
           null);
     }
     return new ReplicaStatus(
@@ -192,7 +193,8 @@ public final class Replica {
         member.isServing(),
         member.getLeaderHint(),
         data.leadership.describeFollowers(),
-        data.coordinator.getObstacle());
+        data.coordinator.getObstacle(),
+        data.clock.getSkewMicros());
   }
 
   /** Returns whether stalls, a slow leader or a recent recovery suggest that CPU time is scarce. */

@@ -49,11 +49,14 @@ public final class GroupAnalysis {
   private GroupStatus analyzeAvailable(GroupView.Responder leader) {
     int spareCount = StopSafety.countSpareVoters(leader.core(), Set.of());
     int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
+    List<String> wrongClocks = ClockSkew.describeWrongClocks(members);
     boolean healthy =
         members.stream().allMatch(member -> member.state().isProvenVoter())
             && spareCount == fullSpareCount
+            && wrongClocks.isEmpty()
             && listFullDisks().isEmpty();
-    Explanation explanation = addFullDisks(explainSpareVoters(spareCount));
+    Explanation explanation =
+        addFullDisks(addWrongClocks(explainSpareVoters(spareCount), wrongClocks));
     return new GroupStatus(
         view.group(),
         true,
@@ -126,6 +129,15 @@ public final class GroupAnalysis {
             ? "It serves, but has no spare voter: one more failure stops it."
             : "It has a leader, but too few working voters for a quorum, so writes wait.",
         "Restart none of its voters until another member has rejoined.");
+  }
+
+  private static Explanation addWrongClocks(Explanation explanation, List<String> wrongClocks) {
+    return wrongClocks.isEmpty()
+        ? explanation
+        : new Explanation(
+            explanation.reason() + " " + String.join(" ", wrongClocks),
+            (explanation.advice() + " Synchronize the machines' clocks. No restart is needed.")
+                .strip());
   }
 
   /** A full disk replaces any other advice: its member may have no core to report a volume. */

@@ -41,6 +41,7 @@ final class MemberAnalysis {
             : verdict.reason(),
         seat.isWitness(),
         lag,
+        ClockSkew.findMillis(core),
         observation.failure() == null ? null : observation.failure().kind(),
         observation.findSupportedFormat().orElse(null));
   }

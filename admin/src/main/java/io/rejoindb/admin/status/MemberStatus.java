@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the number of the generation that the group admitted last, if known
  * @param reason why the member is in {@code state}, and what to do about it
  * @param lagEntryCount how many committed entries a data member's log lacks, if a leader exists
+ * @param clockSkewMillis how far a data member's wall clock is ahead of its group's, if known
  * @param failure why an unreachable member gave no status
  * @param supportedFormat the highest format of its build, if it answered
  */
@@ -22,5 +23,6 @@ public record MemberStatus(
     String reason,
     boolean witness,
     @Nullable Long lagEntryCount,
+    @Nullable Long clockSkewMillis,
     StatusFailure.@Nullable Kind failure,
     @Nullable GroupFormat supportedFormat) {}

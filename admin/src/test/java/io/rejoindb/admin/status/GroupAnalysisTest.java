@@ -85,6 +85,22 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void reportsAClockThatIsWrongByOverASecond() {
+    cluster.getProcess("orders-0-1").clockSkewMicros = 900_000L;
+    assertThat(cluster.client.getGroupStatus(GROUP).healthy()).isTrue();
+
+    cluster.getProcess("orders-0-2").clockSkewMicros = -2_500_000L;
+    GroupStatus group = cluster.client.getGroupStatus(GROUP);
+
+    assertThat(group.healthy()).isFalse();
+    assertThat(group.reason())
+        .contains("The clock of orders-0-2 is 2.5 s behind")
+        .doesNotContain("orders-0-1");
+    assertThat(Json.format(group))
+        .contains("\"clock_skew_millis\":900", "\"clock_skew_millis\":-2500");
+  }
+
+  @Test
   void distinguishesMatchingStaleAndEmptyVolumes() {
     cluster.getProcess("orders-0-1").restart();
     cluster.getProcess("orders-0-2").restart();

@@ -120,6 +120,9 @@ public final class MessageCodec {
         writeEntries(out, append.entries());
         writeIndex(out, append.commitIndex());
         out.writeLong(append.readRound());
+        if (out.hasFieldsOf(PeerProtocol.V2)) {
+          out.writeNullable(append.clockProbe(), ClockCodec::writeProbe);
+        }
       }
       case AppendResponse response -> {
         out.writeEnum(Type.APPEND_RESPONSE);
@@ -127,6 +130,9 @@ public final class MessageCodec {
         writeIndex(out, response.commitIndex());
         out.writeLong(response.readRound());
         out.writeNullable(response.mismatch(), MessageCodec::writeMismatch);
+        if (out.hasFieldsOf(PeerProtocol.V2)) {
+          out.writeNullable(response.clockSample(), ClockCodec::writeSample);
+        }
       }
       case WitnessUpdate update -> {
         out.writeEnum(Type.WITNESS_UPDATE);
@@ -184,13 +190,20 @@ public final class MessageCodec {
 
   private static Message readMessage(Decoder in) {
     return switch (in.readEnum(TYPES)) {
-      case APPEND -> new Append(readPosition(in), readEntries(in), readIndex(in), in.readLong());
+      case APPEND ->
+          new Append(
+              readPosition(in),
+              readEntries(in),
+              readIndex(in),
+              in.readLong(),
+              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ClockCodec::readProbe) : null);
       case APPEND_RESPONSE ->
           new AppendResponse(
               readIndex(in),
               readIndex(in),
               in.readLong(),
-              in.readNullable(MessageCodec::readMismatch));
+              in.readNullable(MessageCodec::readMismatch),
+              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ClockCodec::readSample) : null);
       case WITNESS_UPDATE ->
           new WitnessUpdate(
               in.readNullable(ValueCodec::readPosition),

@@ -1,5 +1,7 @@
 package io.rejoindb.consensus.leader;
 
+import io.rejoindb.consensus.clock.ClockQuorum;
+import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;
@@ -38,10 +40,11 @@ final class Leader {
   private final MembershipPlanner planner;
   private final ReadRounds reads;
   private final Handover handover;
+  private final ClockQuorum clockQuorum;
   private QuorumMonitor.State quorumState = QuorumMonitor.State.LIVE;
 
   /** Starts the term, whose first entry is the last one in {@code log}. */
-  Leader(ReplicaContext context, ReplicatedLog log) {
+  Leader(ReplicaContext context, ReplicatedLog log, LocalClock clock) {
     this.context = context;
     this.log = log;
     this.term = context.getTerm();
@@ -49,12 +52,13 @@ final class Leader {
     this.startTime = context.timers.now();
     this.followers = new ProgressTable(context, log);
     this.quorumMonitor = new QuorumMonitor(context, followers);
-    this.replicator = new Replicator(context, log, followers);
+    this.replicator = new Replicator(context, log, followers, clock);
     this.witnessReplicator = new WitnessReplicator(context, log, followers);
     this.throttle = new CommitThrottle(context, followers);
     this.planner = new MembershipPlanner(context, log, followers);
     this.reads = new ReadRounds(context, followers);
     this.handover = new Handover(context, log, followers);
+    this.clockQuorum = new ClockQuorum(context, clock, followers);
     followers.startTerm();
   }
 
@@ -98,6 +102,7 @@ final class Leader {
       boolean settled =
           progress.isResponsive() && followers.getRole(progress) == Role.VOTER && hasCommitted();
       replicator.onResponse(progress, generation, response);
+      clockQuorum.recordSample(progress, response.clockSample());
       if (!settled) {
         context.timers.requestReview();
       }
@@ -194,6 +199,7 @@ final class Leader {
 
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */
   LogIndex flush() {
+    clockQuorum.flush();
     reads.flush();
     witnessReplicator.flush();
     LogIndex sentIndex = replicator.flush();

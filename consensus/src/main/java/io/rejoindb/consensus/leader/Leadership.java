@@ -3,6 +3,7 @@ package io.rejoindb.consensus.leader;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
@@ -34,6 +35,7 @@ public final class Leadership {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
+  private final LocalClock clock;
   private final ProposalTracker proposals;
   private @Nullable Leader leader;
   private @Nullable ServingSession session;
@@ -41,10 +43,12 @@ public final class Leadership {
   private @Nullable Peer successor;
   private long successorDeadline;
 
-  public Leadership(ReplicaContext context, ReplicatedLog log, AdmissionState admissionState) {
+  public Leadership(
+      ReplicaContext context, ReplicatedLog log, AdmissionState admissionState, LocalClock clock) {
     this.context = context;
     this.log = log;
     this.admissionState = admissionState;
+    this.clock = clock;
     this.proposals = new ProposalTracker(context, log);
     context.addRoleReset(() ->
         stepDown(
@@ -86,7 +90,7 @@ public final class Leadership {
         "a term has one leader",
         firstEntry);
     log.append(List.of(firstEntry));
-    leader = new Leader(context, log);
+    leader = new Leader(context, log, clock);
     context.leaderContact.recordContact(context.getSelf());
     context.emitEvent(ReplicaEvent.Kind.BECAME_LEADER, "term " + context.getTerm() + ": " + reason);
   }

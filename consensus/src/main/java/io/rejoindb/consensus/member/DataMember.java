@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.member;
 
 import io.rejoindb.consensus.bootstrap.PlanActivation;
+import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
 import io.rejoindb.consensus.leader.Leadership;
 import io.rejoindb.consensus.log.LogApplier;
@@ -24,6 +25,7 @@ public final class DataMember implements MemberBehavior {
   private static final int APPLY_TIMEOUT_FACTOR = 5;
 
   public final ReplicatedLog log;
+  public final LocalClock clock;
   public final LogApplier applier;
   public final Leadership leadership;
   public final Coordinator coordinator;
@@ -44,8 +46,9 @@ public final class DataMember implements MemberBehavior {
     this.log = log;
     this.admissionState = admissionState;
     applier = new LogApplier(context, log, log.getCommitIndex());
-    leadership = new Leadership(context, log, admissionState);
-    follower = new Follower(context, log);
+    clock = new LocalClock(context);
+    leadership = new Leadership(context, log, admissionState, clock);
+    follower = new Follower(context, log, clock);
     imageFetcher = new ImageFetcher(context, log, applier);
     campaign =
         new Campaign(context, log, admissionState, this::isWarm, leadership::startAfterElection);

@@ -74,6 +74,9 @@ public final class Member {
   }
 
   public void beginPass(long hostTime) {
+    if (data != null) {
+      data.clock.advanceTo(hostTime);
+    }
     if (context.timers.advanceTo(hostTime) && !context.isStopped()) {
       checkIn.begin();
     }

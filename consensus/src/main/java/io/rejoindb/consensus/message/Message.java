@@ -38,8 +38,26 @@ public sealed interface Message {
   record TimeoutNow() implements Message {}
 
   /** Replicates {@code entries} after {@code previous}. Without entries it is a heartbeat. */
-  record Append(LogPosition previous, List<LogEntry> entries, LogIndex commitIndex, long readRound)
+  record Append(
+      LogPosition previous,
+      List<LogEntry> entries,
+      LogIndex commitIndex,
+      long readRound,
+      @Nullable ClockProbe clockProbe)
       implements Message {}
+
+  /**
+   * Asks for a {@link ClockSample} in each later response. Protocol version 1 has neither.
+   *
+   * @param uptimeMicros the leader's monotonic time of sending
+   * @param skewMicros how far the recipient's wall clock is ahead; null until it is measured
+   */
+  record ClockProbe(long uptimeMicros, @Nullable Long skewMicros) {}
+
+  /**
+   * A data member's wall clock, read after it received the probe with {@code probeUptimeMicros}.
+   */
+  record ClockSample(long probeUptimeMicros, long wallMicros) {}
 
   /**
    * A witness's counterpart of {@link Append}. A membership is null if the witness has it already.
@@ -62,7 +80,11 @@ public sealed interface Message {
    * @param mismatch set if the sender's log lacks the append's {@code previous}
    */
   record AppendResponse(
-      LogIndex matchIndex, LogIndex commitIndex, long readRound, @Nullable Mismatch mismatch)
+      LogIndex matchIndex,
+      LogIndex commitIndex,
+      long readRound,
+      @Nullable Mismatch mismatch,
+      @Nullable ClockSample clockSample)
       implements Message {}
 
   /** The rejected {@code previous} index, and the last position that may still match. */

@@ -9,4 +9,5 @@ public record Ports(
     OutsideWatermarks watermarks,
     LeaderCounter leaderCounter,
     ReplicaListener listener,
-    RandomGenerator random) {}
+    RandomGenerator random,
+    WallClock wallClock) {}

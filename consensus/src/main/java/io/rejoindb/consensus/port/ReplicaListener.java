@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.port;
 
+import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,12 @@ public interface ReplicaListener {
   void onLeaderChanged(@Nullable LeaderHint leader);
 
   void onEvent(ReplicaEvent event);
+
+  /** This leader has a new agreement on the time, or null until it has fresh samples. */
+  default void onClockAgreementChanged(@Nullable ClockAgreement agreement) {}
+
+  /** This process's wall clock is {@code skewMicros} ahead of the data voters' median. */
+  default void onClockSkewMeasured(long skewMicros) {}
 
   /** The core has stopped for good and ignores all further calls. */
   void onStopped(StopReason reason, String detail);

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.replication;
 
+import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogEntry;
@@ -16,20 +17,26 @@ import java.util.Objects;
 public final class Follower {
   private final ReplicaContext context;
   private final ReplicatedLog log;
+  private final LocalClock clock;
   private final LeaderLink link;
 
   /** The log is known to equal that of the current term's leader up to here. */
   private LogIndex verifiedIndex = LogIndex.ZERO;
 
-  public Follower(ReplicaContext context, ReplicatedLog log) {
+  public Follower(ReplicaContext context, ReplicatedLog log, LocalClock clock) {
     this.context = context;
     this.log = log;
-    this.link = new LeaderLink(context, log);
+    this.clock = clock;
+    this.link = new LeaderLink(context, log, clock::createSample);
     context.addRoleReset(() -> verifiedIndex = LogIndex.ZERO);
   }
 
   public void onAppend(Peer sender, Term term, Message.Append append) {
-    if (!link.acceptLeader(sender, term, append.readRound()) || log.isInstalling()) {
+    if (!link.acceptLeader(sender, term, append.readRound())) {
+      return;
+    }
+    clock.recordProbe(append.clockProbe());
+    if (log.isInstalling()) {
       return;
     }
     LogPosition previous = append.previous();

@@ -7,12 +7,14 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.state.ReplicaContext;
 import io.rejoindb.consensus.state.Timers;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements that a follower or a witness owes to the leader of the current term. */
 public final class LeaderLink {
   private final ReplicaContext context;
   private final LogView log;
+  private final Supplier<Message.@Nullable ClockSample> createClockSample;
   private @Nullable Peer leader;
   private long readRound;
   private LogIndex reportedMatchIndex = LogIndex.ZERO;
@@ -21,9 +23,13 @@ public final class LeaderLink {
   /** When the first message since the last response arrived. */
   private long unansweredSinceTime = Timers.NEVER;
 
-  LeaderLink(ReplicaContext context, LogView log) {
+  LeaderLink(
+      ReplicaContext context,
+      LogView log,
+      Supplier<Message.@Nullable ClockSample> createClockSample) {
     this.context = context;
     this.log = log;
+    this.createClockSample = createClockSample;
     context.addRoleReset(() -> {
       leader = null;
       readRound = 0;
@@ -36,7 +42,7 @@ public final class LeaderLink {
   /** Takes {@code sender} as the leader, unless its term has ended, which it is then told. */
   boolean acceptLeader(Peer sender, Term term, long round) {
     if (context.getTerm().isAfter(term)) {
-      context.send(sender, new Message.AppendResponse(LogIndex.ZERO, LogIndex.ZERO, 0, null));
+      context.send(sender, new Message.AppendResponse(LogIndex.ZERO, LogIndex.ZERO, 0, null, null));
       return false;
     }
     context.observeTerm(term);
@@ -74,7 +80,8 @@ public final class LeaderLink {
       reportedMatchIndex = matchIndex;
       context.send(
           leader,
-          new Message.AppendResponse(matchIndex, log.getCommitIndex(), readRound, mismatch));
+          new Message.AppendResponse(
+              matchIndex, log.getCommitIndex(), readRound, mismatch, createClockSample.get()));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.consensus.replication;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
+import io.rejoindb.consensus.clock.FollowerClock;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
@@ -28,6 +29,7 @@ public final class Progress {
   private final Peer peer;
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
+  private final FollowerClock clock = new FollowerClock();
   private Report report;
 
   /** The generation that the process answers with in this term; null until it has answered. */
@@ -79,6 +81,10 @@ public final class Progress {
 
   public long getConfirmedReadRound() {
     return confirmedReadRound;
+  }
+
+  public FollowerClock getClock() {
+    return clock;
   }
 
   public boolean isWitness() {

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.replication;
 
+import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
@@ -30,6 +31,7 @@ public final class Replicator {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final ProgressTable followers;
+  private final LocalClock clock;
   private final Term term;
   private final int maxAppendByteCount;
 
@@ -39,10 +41,12 @@ public final class Replicator {
   private long nextHeartbeatTime;
   private @Nullable LogIndex retainedIndex;
 
-  public Replicator(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
+  public Replicator(
+      ReplicaContext context, ReplicatedLog log, ProgressTable followers, LocalClock clock) {
     this.context = context;
     this.log = log;
     this.followers = followers;
+    this.clock = clock;
     this.term = context.getTerm();
     this.maxAppendByteCount =
         Math.clamp(
@@ -202,7 +206,11 @@ public final class Replicator {
     context.send(
         progress.getPeer(),
         new Message.Append(
-            previous, entries, log.getCommitIndex(), progress.getRequestedReadRound()));
+            previous,
+            entries,
+            log.getCommitIndex(),
+            progress.getRequestedReadRound(),
+            progress.getClock().createProbe(clock)));
     if (!entries.isEmpty()) {
       progress.recordSent(entries);
     }

@@ -17,7 +17,7 @@ public final class WitnessFollower {
   public WitnessFollower(ReplicaContext context, WitnessLog log) {
     this.context = context;
     this.log = log;
-    this.link = new LeaderLink(context, log);
+    this.link = new LeaderLink(context, log, () -> null);
   }
 
   public void onUpdate(Peer sender, Term term, Message.WitnessUpdate update) {

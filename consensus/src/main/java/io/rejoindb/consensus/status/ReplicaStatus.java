@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param membership the latest membership in the log
  * @param followers the processes that a leader replicates to; empty on any other replica
  * @param obstacle set while no leader is known
+ * @param clockSkewMicros how far the wall clock is ahead of the data voters' median; null for a
+ *     witness, and from a process that does not measure it
  */
 public record ReplicaStatus(
     Report report,
@@ -25,7 +27,8 @@ public record ReplicaStatus(
     boolean serving,
     @Nullable LeaderHint leader,
     List<FollowerStatus> followers,
-    @Nullable RecoveryObstacle obstacle) {
+    @Nullable RecoveryObstacle obstacle,
+    @Nullable Long clockSkewMicros) {
 
   /** Returns the commit position with its history, or null while the volume has none. */
   public @Nullable Watermark findWatermark() {

@@ -45,7 +45,7 @@ final class RandomValues {
       return drawElement(raw.getEnumConstants());
     }
     return switch (raw.getSimpleName()) {
-      case "long" -> random.nextLong(Long.MAX_VALUE);
+      case "long", "Long" -> random.nextLong(Long.MAX_VALUE);
       case "int" -> random.nextInt(1, 65_536);
       case "boolean" -> random.nextBoolean();
       case "String" -> "name-" + random.nextInt(1_000_000);

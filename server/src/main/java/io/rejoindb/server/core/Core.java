@@ -2,6 +2,7 @@ package io.rejoindb.server.core;
 
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.ReplicaIdentity;
@@ -19,6 +20,7 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.CoreEndpoint;
 import io.rejoindb.server.node.CoreView;
+import io.rejoindb.server.node.GroupClock;
 import io.rejoindb.server.volume.CoreExecutor;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +83,8 @@ public final class Core implements CoreExecutor {
               watermarksAsEvents,
               leaderCounter,
               new Listener(),
-              host.getRandom());
+              host.getRandom(),
+              GroupClock::readWallMicros);
       driver.start(new Replica(identity, state, log, host.getTiming(), ports, System.nanoTime()));
       host.registerCore(this);
       host.getNetwork().attachCore(created);
@@ -199,6 +202,16 @@ public final class Core implements CoreExecutor {
     @Override
     public void onEvent(ReplicaEvent event) {
       host.getEventLog().logEvent(identity.group(), event);
+    }
+
+    @Override
+    public void onClockAgreementChanged(@Nullable ClockAgreement agreement) {
+      observer.onClockAgreementChanged(agreement);
+    }
+
+    @Override
+    public void onClockSkewMeasured(long skewMicros) {
+      observer.onClockSkewMeasured(skewMicros);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ public interface LocalReplica {
   /** Returns whether the configured layout was compared with the group's, and may be published. */
   default boolean isLayoutValidated() {
     return true;
+  }
+
+  /** Returns the group's wall-clock time, as far as this process knows it. */
+  default Instant getTime() {
+    return Instant.now();
   }
 
   /** Returns why this process may know no leader, for an error message. */

@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   public boolean isLayoutValidated() {
     CoreView view = node.getView(group);
     return view.membership() != null || view.leader() != null;
+  }
+
+  @Override
+  public Instant getTime() {
+    return node.getGroupClock().getCorrectedTime();
   }
 
   @Override

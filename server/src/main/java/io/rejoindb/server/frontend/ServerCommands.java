@@ -43,7 +43,8 @@ final class ServerCommands {
     return List.of(
         LocalCommand.create(
             "info", -1, (client, arguments) -> executeInfo(client.context, arguments)),
-        LocalCommand.create("time", 1, (_, _) -> executeTime()),
+        LocalCommand.create(
+            "time", 1, (client, _) -> executeTime(client.context.replica().getTime())),
         LocalCommand.create("config|get", -3, (_, arguments) -> executeConfigGet(arguments)),
         LocalCommand.create("config|set", -4, (_, arguments) -> executeConfigSet(arguments)),
         // No function or script can be loaded, so none is left afterwards.
@@ -51,8 +52,7 @@ final class ServerCommands {
         LocalCommand.createNoOp("function|flush", -2));
   }
 
-  private static Reply executeTime() {
-    Instant now = Instant.now();
+  private static Reply executeTime(Instant now) {
     return Reply.array(
         Reply.bulk(Long.toString(now.getEpochSecond())),
         Reply.bulk(Integer.toString(now.getNano() / 1_000)));

@@ -99,6 +99,13 @@ final class Metrics {
         "The highest index in the record store.",
         labels,
         core.appliedIndex().value());
+    if (core.clockSkewMicros() != null) {
+      samples.addGauge(
+          "clock_skew_seconds",
+          "How far the wall clock is ahead of the median of the data voters.",
+          labels,
+          core.clockSkewMicros() / 1e6);
+    }
     if (core.serving()) {
       addLeader(labels, core);
     }

@@ -7,6 +7,8 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
@@ -76,7 +78,7 @@ final class DataMember implements Member {
     ServingPort port = new CorePort();
     records =
         new RecordService(
-            createRecordOptions(node.getConfig()),
+            createRecordOptions(node.getConfig(), node.getGroupClock()),
             GroupSettings.fromConfig(node.getConfig(), group),
             port,
             failure -> StorageEvents.reportFailure(node, failure));
@@ -92,11 +94,10 @@ final class DataMember implements Member {
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
   }
 
-  private static RecordOptions createRecordOptions(ClusterConfig config) {
+  private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
     TokenPolicy tokenPolicy =
         new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
-    return RecordOptions.createDefault(
-        config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy, RecordOptions.createDefault().clock());
+    return RecordOptions.createDefault(config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy, clock);
   }
 
   @Override
@@ -275,6 +276,16 @@ final class DataMember implements Member {
               () -> node.callCore(group, Replica::isShortOfCpu).exceptionally(_ -> true).join());
         }
       }
+    }
+
+    @Override
+    public void onClockAgreementChanged(@Nullable ClockAgreement agreement) {
+      node.getGroupClock().setAgreement(agreement);
+    }
+
+    @Override
+    public void onClockSkewMeasured(long skewMicros) {
+      node.getGroupClock().setSkewMicros(skewMicros);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.rejoindb.server.core.CoreHost;
 import io.rejoindb.server.network.ConsensusNetwork;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.EventLog;
+import io.rejoindb.server.node.GroupClock;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
@@ -46,6 +47,7 @@ final class Node implements NodeHandle {
   private final ServerOptions options;
   private final Signals signals;
   private final EventLog eventLog;
+  private final GroupClock groupClock = new GroupClock();
   private final ClusterConfig config;
   private final List<GroupId> groups;
   private final AddressBook addressBook;
@@ -223,6 +225,11 @@ final class Node implements NodeHandle {
   @Override
   public @Nullable RecordService findRecordService() {
     return recordService;
+  }
+
+  @Override
+  public GroupClock getGroupClock() {
+    return groupClock;
   }
 
   @Override

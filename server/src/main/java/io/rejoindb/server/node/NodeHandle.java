@@ -40,6 +40,8 @@ public interface NodeHandle {
 
   NodeState getState();
 
+  GroupClock getGroupClock();
+
   /** Returns the record service, or null in a witness. */
   @Nullable RecordService findRecordService();
 

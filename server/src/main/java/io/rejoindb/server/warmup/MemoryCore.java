@@ -22,6 +22,7 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.storage.StateStore;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,8 @@ final class MemoryCore implements Network, ReplicaListener {
             (_, onFetched) -> submitEvent(_ -> onFetched.accept(List.of())),
             LeaderCounter.NONE,
             this,
-            random);
+            random,
+            () -> TimeUnit.NANOSECONDS.toMicros(group.getTimeNanos()));
     DurableState state = DurableState.EMPTY.withNewGeneration(generation);
     replica = new Replica(identity, state, LogSummary.EMPTY, Timing.DEFAULT, ports, 0);
   }

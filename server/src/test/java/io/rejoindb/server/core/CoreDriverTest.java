@@ -97,7 +97,8 @@ class CoreDriverTest {
             createIdlePort(OutsideWatermarks.class),
             LeaderCounter.NONE,
             createIdlePort(ReplicaListener.class),
-            random);
+            random,
+            () -> 0);
     return new Replica(
         identity, DurableState.EMPTY, LogSummary.EMPTY, Timing.DEFAULT, ports, System.nanoTime());
   }

@@ -205,7 +205,7 @@ final class GossipCluster implements AutoCloseable {
               null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
-          report, membership, position, position.index(), true, null, List.of(), null);
+          report, membership, position, position.index(), true, null, List.of(), null, null);
     }
 
     private final class ByteCounter extends ChannelInboundHandlerAdapter {

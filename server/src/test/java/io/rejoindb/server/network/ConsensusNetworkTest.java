@@ -187,7 +187,8 @@ class ConsensusNetworkTest {
     DataEntry entry =
         new DataEntry(new LogPosition(new Term(1), new LogIndex(1)), new byte[payloadLength]);
     Envelope append =
-        createEnvelope(new Message.Append(LogPosition.ZERO, List.of(entry), LogIndex.ZERO, 0));
+        createEnvelope(
+            new Message.Append(LogPosition.ZERO, List.of(entry), LogIndex.ZERO, 0, null));
 
     sender.host.runTask(() -> {
       for (int count = 0; count < 2 * capacity; count++) {

@@ -3,6 +3,8 @@ package io.rejoindb.simulation.host;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
@@ -48,6 +50,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
   private @Nullable Replica replica;
   private @Nullable ServingSession session;
+  private @Nullable ClockAgreement clockAgreement;
   private long deadline;
   private long timerTime = NOT_SCHEDULED;
   private boolean passScheduled;
@@ -75,7 +78,15 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     storage.reportOpened();
     DurableState state = storage.getDurableState();
     LogSummary log = storage.getAccess().getLogSummary();
-    Ports ports = new Ports(this, storage, this, cluster::countLeadersAt, this, random.fork());
+    Ports ports =
+        new Ports(
+            this,
+            storage,
+            this,
+            cluster::countLeadersAt,
+            this,
+            random.fork(),
+            process.getClocks()::readWallMicros);
     replica =
         new Replica(
             identity, state, log, cluster.getSettings().timing(), ports, process.readClock());
@@ -106,6 +117,13 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   /** Returns the session under which the core serves, or null. */
   public @Nullable ServingSession getSession() {
     return session;
+  }
+
+  /** Returns the time that requests use, or null while they must wait for it. */
+  public @Nullable AgreedTime findAgreedTime() {
+    return clockAgreement == null
+        ? null
+        : clockAgreement.findTime(process.readClock(), process.getClocks().readWallMicros());
   }
 
   public ReplicaStatus getStatus() {
@@ -164,13 +182,23 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     List<Consumer<Replica>> events = pendingEvents;
     pendingEvents = new ArrayList<>(2);
     inPass = true;
+    reportAgreedTime();
     core.setTime(process.readClock());
     for (Consumer<Replica> event : events) {
       event.accept(core);
     }
     deadline = core.flush();
+    reportAgreedTime();
     inPass = false;
     setTimer();
+  }
+
+  /** Requests read the time on other threads, so also before the core has noticed a stall. */
+  private void reportAgreedTime() {
+    AgreedTime time = session == null ? null : findAgreedTime();
+    if (time != null) {
+      cluster.notifyObservers(observer -> observer.onTimeRead(this, time));
+    }
   }
 
   /** A timer is never cancelled: one that fires before the current deadline only sets another. */
@@ -236,6 +264,11 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   @Override
   public void onLeaderChanged(@Nullable LeaderHint leader) {}
+
+  @Override
+  public void onClockAgreementChanged(@Nullable ClockAgreement agreement) {
+    clockAgreement = agreement;
+  }
 
   @Override
   public void onEvent(ReplicaEvent event) {

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.HistoryId;
@@ -37,6 +38,9 @@ public interface Observer {
   default void onReplicaEvent(CoreHost core, ReplicaEvent event) {}
 
   default void onServingStarted(CoreHost core, ServingSession session) {}
+
+  /** A request that the serving core executed now would use {@code time}. */
+  default void onTimeRead(CoreHost core, AgreedTime time) {}
 
   /** {@code state} is durable on the core's own volume. */
   default void onStateDurable(CoreHost core, DurableState state) {}

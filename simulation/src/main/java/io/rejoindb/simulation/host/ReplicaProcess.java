@@ -30,11 +30,11 @@ public final class ReplicaProcess {
   private final Member member;
   private final SimulatedVolume volume;
   private final Address address;
+  private final ProcessClocks clocks;
   private final SimulatedDisk disk;
   private final CoreLauncher launcher;
   private final List<Runnable> deferredActions = new ArrayList<>();
   private ExitCause crashCause = ExitCause.KILLED;
-  private long clockOffset;
   private long verificationTime;
   private boolean paused;
   private boolean diskHung;
@@ -49,8 +49,12 @@ public final class ReplicaProcess {
     this.member = member;
     this.volume = volume;
     this.address = address;
-    this.clockOffset = random.nextLong() >> 8;
     this.verificationTime = random.drawLogUniform(EventLoop.MILLISECOND, MAX_VERIFICATION_TIME);
+    this.clocks =
+        new ProcessClocks(
+            environment.loop(),
+            random.nextLong() >> 8,
+            cluster.getSettings().timing().electionTimeout());
     this.disk =
         new SimulatedDisk(
             volume.getDevice(),
@@ -73,6 +77,10 @@ public final class ReplicaProcess {
 
   public Address getAddress() {
     return address;
+  }
+
+  public ProcessClocks getClocks() {
+    return clocks;
   }
 
   public SimulatedDisk getDisk() {
@@ -124,7 +132,7 @@ public final class ReplicaProcess {
 
   /** Moves the process's clock forward. */
   public void advanceClock(long duration) {
-    clockOffset += duration;
+    clocks.stepMonotonic(duration);
     schedule(0, () -> listCores().forEach(CoreHost::runPass));
   }
 
@@ -133,7 +141,7 @@ public final class ReplicaProcess {
    */
   public void hidePause(long duration) {
     if (paused) {
-      clockOffset -= duration;
+      clocks.stepMonotonic(-duration);
     }
   }
 
@@ -186,7 +194,7 @@ public final class ReplicaProcess {
   }
 
   long readClock() {
-    return environment.loop().getTime() + clockOffset;
+    return clocks.readMonotonic();
   }
 
   boolean isDiskHung() {

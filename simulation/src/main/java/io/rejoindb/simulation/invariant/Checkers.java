@@ -35,6 +35,7 @@ public record Checkers(
     cluster.addObserver(new AcknowledgedWritesSurvive());
     cluster.addObserver(new NotAppliedWritesNeverCommit());
     cluster.addObserver(new ReadsAreNeverStale());
+    cluster.addObserver(new KeysNeverExpireEarly());
     cluster.addObserver(new CommittedEntriesAgree());
     cluster.addObserver(new StateMachinesAgree());
     cluster.addObserver(new OneCommittingLeaderPerTerm());

@@ -9,6 +9,7 @@ import io.rejoindb.simulation.control.Workload;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.fault.FaultMix;
+import io.rejoindb.simulation.fault.WallClockFaults;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
@@ -56,6 +57,7 @@ public final class SeededRun {
         .cluster()
         .addObserver(
             new Workload(group.cluster(), plan.requestInterval(), plan.maxPaddingByteCount()));
+    group.cluster().addObserver(new WallClockFaults(environment, plan.shape().dataMemberCount()));
     group.scheduler().startAll();
     boolean faultyInit = plan.faults().startsDuringInit();
     InitCommand init = new InitCommand(environment, group.scheduler(), faultyInit ? 0.05 : 0);

@@ -58,6 +58,8 @@ public enum Scenario {
   READ_FROM_DEPOSED_LEADER(5, 0, QuorumScenarios::readFromDeposedLeader),
   READ_FROM_THREE_WITHOUT_WITNESS(5, 1, QuorumScenarios::readFromThreeWithoutWitness),
   WAKE_THREE_ZOMBIES(5, 0, QuorumScenarios::wakeThreeZombies),
+  LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
+  ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
   LOSE_MEMBER_BESIDE_PLACEHOLDER(5, 1, WitnessScenarios::loseMemberBesidePlaceholder),
   WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER(3, 1, WitnessScenarios::wipeWitnessAndVoterBesideLearner),

@@ -1,0 +1,97 @@
+package io.rejoindb.consensus.clock;
+
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.ReplicaContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the agreed time during one term from the samples in the followers' responses, and gives
+ * the host a new {@link ClockAgreement} after each change and each heartbeat interval.
+ */
+public final class ClockQuorum {
+  private final ReplicaContext context;
+  private final LocalClock clock;
+  private final ProgressTable followers;
+  private long continuousSinceMicros;
+  private long nextUpdateMicros;
+
+  /** Kept while too few voters answer: a leader without a quorum soon stops serving. */
+  private @Nullable OffsetRange agreedOffsets;
+
+  public ClockQuorum(ReplicaContext context, LocalClock clock, ProgressTable followers) {
+    this.context = context;
+    this.clock = clock;
+    this.followers = followers;
+    this.continuousSinceMicros = clock.getContinuousSinceMicros();
+    context.ports.listener().onClockAgreementChanged(null);
+  }
+
+  public void recordSample(Progress sender, Message.@Nullable ClockSample sample) {
+    discardInvalidOffsets();
+    if (sender.getClock().recordSample(sample, clock)) {
+      updateAgreement();
+    }
+  }
+
+  public void flush() {
+    discardInvalidOffsets();
+    if (clock.getUptimeMicros() >= nextUpdateMicros) {
+      updateAgreement();
+    }
+  }
+
+  private void discardInvalidOffsets() {
+    if (continuousSinceMicros != clock.getContinuousSinceMicros()) {
+      continuousSinceMicros = clock.getContinuousSinceMicros();
+      agreedOffsets = null;
+      for (Progress progress : followers.getAll()) {
+        progress.getClock().reset();
+        progress.requestMessage();
+      }
+      updateAgreement();
+    }
+  }
+
+  private void updateAgreement() {
+    nextUpdateMicros =
+        clock.getUptimeMicros() + LocalClock.toMicros(context.timing.heartbeatInterval());
+    VoterClocks voters = collectVoterClocks();
+    OffsetRange offsets = voters.findAgreedOffsets();
+    if (offsets != null) {
+      agreedOffsets = offsets;
+      long medianOffset = voters.getMedianOffset();
+      clock.setSkewMicros(clock.getOffsetMicros() - medianOffset);
+      followers.getAll().forEach(progress -> progress.getClock().updateSkew(medianOffset));
+    }
+    context
+        .ports
+        .listener()
+        .onClockAgreementChanged(
+            agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+  }
+
+  private VoterClocks collectVoterClocks() {
+    Membership membership = followers.getMembership();
+    VoterClocks voters =
+        new VoterClocks(Quorum.getDataMajority(membership), clock.getOffsetMicros());
+    for (Seat seat : membership.seats()) {
+      if (seat.isVoter()
+          && !seat.isWitness()
+          && !followers.isSelf(seat)
+          && followers.isAlive(seat)) {
+        Progress holder = followers.findHolder(seat);
+        if (holder != null && holder.getClock().hasAnswered()) {
+          voters.addAnswer(holder.getClock().findOffsets());
+        } else {
+          voters.addPendingAnswer();
+        }
+      }
+    }
+    return voters;
+  }
+}

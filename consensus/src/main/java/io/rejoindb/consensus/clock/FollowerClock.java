@@ -1,0 +1,59 @@
+package io.rejoindb.consensus.clock;
+
+import io.rejoindb.consensus.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader has measured of one follower's wall clock since its own last discontinuity. */
+public final class FollowerClock {
+  private boolean answered;
+  private @Nullable OffsetRange offsets;
+  private long latestProbeMicros;
+  private @Nullable Long skewMicros;
+
+  public Message.ClockProbe createProbe(LocalClock clock) {
+    return new Message.ClockProbe(clock.getUptimeMicros(), skewMicros);
+  }
+
+  /** Takes the sample of a response, and returns whether that changed the measurement. */
+  boolean recordSample(Message.@Nullable ClockSample sample, LocalClock clock) {
+    boolean isFirstAnswer = !answered;
+    if (sample == null) {
+      answered = true;
+      return isFirstAnswer;
+    }
+    if (sample.probeUptimeMicros()
+        < Math.max(latestProbeMicros, clock.getContinuousSinceMicros())) {
+      return false;
+    }
+    // The follower read its clock after the probe was sent and before the response arrived.
+    OffsetRange measured =
+        new OffsetRange(
+            sample.wallMicros() - clock.getUptimeMicros(),
+            sample.wallMicros() - sample.probeUptimeMicros());
+    OffsetRange previous = offsets;
+    offsets = previous == null ? measured : previous.refine(measured);
+    latestProbeMicros = sample.probeUptimeMicros();
+    answered = true;
+    return !offsets.equals(previous);
+  }
+
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  /** Returns null until the follower has answered, and always if its protocol has no samples. */
+  @Nullable OffsetRange findOffsets() {
+    return offsets;
+  }
+
+  void updateSkew(long medianOffsetMicros) {
+    if (offsets != null) {
+      skewMicros = offsets.getDistanceFrom(medianOffsetMicros);
+    }
+  }
+
+  void reset() {
+    answered = false;
+    offsets = null;
+  }
+}

@@ -1,0 +1,54 @@
+package io.rejoindb.simulation.host;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.simulation.kernel.EventLoop;
+
+/** The monotonic clock and the wall clock of one process. Durations are in nanoseconds. */
+public final class ProcessClocks {
+  private static final long START_UNIX_TIME = 1_800_000_000 * SECOND;
+
+  private final EventLoop loop;
+  private final long stallThreshold;
+  private long monotonicOffset;
+  private long wallSkew;
+  private long undetectableError;
+
+  ProcessClocks(EventLoop loop, long monotonicOffset, long stallThreshold) {
+    this.loop = loop;
+    this.monotonicOffset = monotonicOffset;
+    this.stallThreshold = stallThreshold;
+  }
+
+  public long getCorrectUnixTime() {
+    return START_UNIX_TIME + loop.getTime();
+  }
+
+  /** Steps the wall clock so that it is {@code skew} ahead of the correct time. */
+  public void setWallSkew(long skew) {
+    wallSkew = skew;
+  }
+
+  /** Returns the sum of the monotonic clock's errors that the process had no means to notice. */
+  public long getUndetectableError() {
+    return undetectableError;
+  }
+
+  long readMonotonic() {
+    return loop.getTime() + monotonicOffset;
+  }
+
+  long readWallMicros() {
+    return (getCorrectUnixTime() + wallSkew) / MICROSECOND;
+  }
+
+  /** Steps the monotonic clock; a negative {@code duration} hides a pause. */
+  void stepMonotonic(long duration) {
+    monotonicOffset += duration;
+    // A wrong wall clock may step back during the pause, and so hide it too.
+    if (Math.abs(duration) <= stallThreshold + MICROSECOND || (duration < 0 && wallSkew != 0)) {
+      undetectableError += Math.abs(duration);
+    }
+  }
+}

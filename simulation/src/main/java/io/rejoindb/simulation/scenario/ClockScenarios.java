@@ -1,0 +1,95 @@
+package io.rejoindb.simulation.scenario;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.Violation;
+
+/** Traces with wrong clocks on a minority of the data members. */
+final class ClockScenarios {
+  private static final long HOUR = 3_600 * SECOND;
+  private static final long TOLERANCE = 10 * MILLISECOND;
+
+  private ClockScenarios() {}
+
+  /** Three correct clocks always answer, so the agreed time is always accurate. */
+  static void leadWithWrongClocks(Script script) {
+    script.getGroup().cluster().addObserver(new AgreedTimeIsAccurate());
+    for (long skew : new long[] {HOUR, -HOUR}) {
+      setSkew(script, "ABW", skew);
+      for (String leader : new String[] {"B", "C", "A"}) {
+        script.transferLeadership(leader);
+        requireTime(script);
+        checkReportedSkew(script, "AB", skew);
+        checkReportedSkew(script, "CDE", 0);
+      }
+    }
+    setSkew(script, "AB", 0);
+
+    script.listProcesses("A").getFirst().advanceClock(HOUR);
+    requireTime(script);
+
+    Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
+    script.getGroup().environment().loop().runFor(5 * SECOND);
+    resume.run();
+    requireTime(script);
+  }
+
+  /** Only B, whose clock is wrong, can be elected, and the correct clocks are no majority. */
+  static void electOnlyHolderWithWrongClock(Script script) {
+    setSkew(script, "B", HOUR);
+    script.dropEntriesTo("C");
+    script.requireWrite();
+    script.cutPower("A");
+    script.heal();
+    script.requireWrite();
+    // B and C disagree, so B waits for the clock of A until the election timeout.
+    script.getGroup().environment().loop().runFor(Scenario.SETTINGS.timing().electionTimeout());
+    requireTime(script);
+    setSkew(script, "B", -HOUR);
+    script.transferLeadership("C");
+    requireTime(script);
+  }
+
+  private static void setSkew(Script script, String names, long skew) {
+    script.listProcesses(names).forEach(process -> process.getClocks().setWallSkew(skew));
+    requireTime(script);
+  }
+
+  private static void requireTime(Script script) {
+    script.settle();
+    script.check(
+        "a leader has the agreed time",
+        script.getGroup().cluster().listServingCores().stream()
+            .anyMatch(core -> core.findAgreedTime() != null));
+  }
+
+  private static void checkReportedSkew(Script script, String names, long expectedSkew) {
+    for (ReplicaProcess process : script.listProcesses(names)) {
+      long skew =
+          requireNonNull(requireNonNull(process.getCore()).getStatus().clockSkewMicros())
+              * MICROSECOND;
+      script.check(
+          process + " reports a skew of " + expectedSkew + " ns, not " + skew,
+          Math.abs(skew - expectedSkew) <= TOLERANCE);
+    }
+  }
+
+  private static final class AgreedTimeIsAccurate implements Observer {
+    @Override
+    public void onTimeRead(CoreHost core, AgreedTime time) {
+      long correctTime = core.getProcess().getClocks().getCorrectUnixTime();
+      if (time.reachedMillis() * MILLISECOND < correctTime - TOLERANCE
+          || time.currentMillis() * MILLISECOND > correctTime + TOLERANCE) {
+        throw Violation.createFor(
+            this, core + " serves with " + time + " at " + correctTime / MILLISECOND);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that each rule of the agreed time is needed, and that its checkers can fail. */
+class ClockMutationTest {
+  private static final int MAX_SEED_COUNT = 2_000;
+
+  @TempDir Path classDirectory;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          the leader trusts its own clock ~ ClockQuorum ~ agreedOffsets = offsets; ~ agreedOffsets = new OffsetRange(clock.getOffsetMicros(), clock.getOffsetMicros());
+          a minority suffices ~ VoterClocks ~ this.majority = majority; ~ this.majority = majority - 1;
+          the median of the answers suffices ~ VoterClocks ~ Math.min(majority, ranges.size()) ~ ranges.size() / 2 + 1
+          a time to live starts at the reached time ~ VoterClocks ~ this::estimateOffset, count - 1 ~ OffsetRange::minMicros, ranges.size() - count
+          a delayed sample counts as fresh ~ FollowerClock ~ sample.wallMicros() - sample.probeUptimeMicros() ~ sample.wallMicros() - clock.getUptimeMicros()
+          samples outlive a stall ~ ClockQuorum ~ progress.getClock().reset(); ~ ''
+          a probe from before a stall counts ~ FollowerClock ~ clock.getContinuousSinceMicros() ~ 0
+          an agreement never becomes stale ~ ClockAgreement ~ return null; ~ ''
+          a suspension goes unnoticed ~ LocalClock ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
+          """)
+  void randomFaultsExpireKeysEarly(
+      String description, String className, String original, String replacement) throws Exception {
+    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+
+    assertThat(isViolated(patch, MutantRunner.RANDOM_FAULTS, "KeysNeverExpireEarly"))
+        .as(description)
+        .isTrue();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "the first majority of answers decides, VoterClocks, answerPending = true;, ''",
+    "more than a majority must agree, VoterClocks, this.majority = majority;, this.majority = majority + 1;",
+  })
+  void scenarioHasAnInaccurateTime(
+      String description, String className, String original, String replacement) throws Exception {
+    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+
+    assertThat(isViolated(patch, "LEAD_WITH_WRONG_CLOCKS", "AgreedTimeIsAccurate"))
+        .as(description)
+        .isTrue();
+  }
+
+  private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
+    var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
+    return LongStream.range(0, MAX_SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> runner.apply(scenario, seed))
+        .anyMatch(invariant::equals);
+  }
+}
