@@ -199,9 +199,8 @@ public final class GroupAnalysis {
               "It waits for "
                   + names
                   + ", which may hold acknowledged writes that the others lack.",
-              "Start, resume or reconnect "
-                  + names
-                  + ". Only if the volume is gone for good, use declare-lost.");
+              adviseOnAwaitedMembers(obstacle.members())
+                  + "Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
@@ -228,6 +227,24 @@ public final class GroupAnalysis {
               "It is electing a leader or recovering: " + obstacle.detail() + ".",
               "Run status again in a few seconds.");
     };
+  }
+
+  private String adviseOnAwaitedMembers(List<MemberName> names) {
+    List<MemberName> refusing =
+        members.stream()
+            .filter(member -> member.state() == MemberState.REFUSED)
+            .map(MemberStatus::name)
+            .filter(names::contains)
+            .toList();
+    List<MemberName> silent = names.stream().filter(name -> !refusing.contains(name)).toList();
+    return (refusing.isEmpty()
+            ? ""
+            : "The wrong volume is attached to "
+                + StatusText.formatNames(refusing)
+                + ": restart each on its own. ")
+        + (silent.isEmpty()
+            ? ""
+            : "Start, resume or reconnect " + StatusText.formatNames(silent) + ". ");
   }
 
   private Explanation explainMissingObstacle() {

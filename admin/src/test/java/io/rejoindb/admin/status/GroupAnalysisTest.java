@@ -39,6 +39,18 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void advisesToReturnTheVolumeOfAnAwaitedMemberThatRefusedAnother() {
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    FakeProcess awaited = cluster.getProcess("orders-0-2");
+    awaited.running = true;
+    awaited.state = ProcessStatus.State.REFUSED;
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice())
+        .startsWith("The wrong volume is attached to orders-0-2")
+        .doesNotContain("Start, resume");
+  }
+
+  @Test
   void reportsAHealthyGroupWithTheDocumentedJsonFields() {
     JsonObject group =
         JsonParser.parseString(Json.format(cluster.client.getStatus()))
