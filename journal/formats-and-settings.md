@@ -17,7 +17,9 @@ Both took their faults from the list of what a scheduler does to volumes and pro
 a sentence in the manual, and nobody treated the file as a second kind of disk that can be wrong. `verify` compares
 replicas with each other, and all of them had the same wrong row.
 
-The audit now has `edit_layout` and `edit_token_window`. The simulator still has no configuration.
+The audit now has `edit_layout` and `edit_token_window`. Against 0.1.0 (seed 1, with a witness), the two gave 197
+violations of `acknowledged_writes_survive` and 110 of `writes_apply_once`; the second alone gave one write applied twice. With
+this design they give none. The simulator still has no configuration.
 
 ## Peer protocol
 
@@ -61,6 +63,8 @@ So there are both. The row is flushed when it is applied, so that the next start
 
 Refusing the process was not enough. An empty replica that its peers refused still answered `CLUSTER SLOTS` from its file,
 and a client with too few groups would skip the others in `SCAN`. It now needs a membership or a leader first.
+The first version asked only the core, whose refused form knows no leader, so a client whose one seed had a refused volume never
+connected. A leader known through gossip counts too.
 
 Until the activation, a volume of 0.1.0 has two kinds of evidence. Another group count moves every range off some of its
 keys, which two seeks find. The exception is group 0 with fewer groups, whose range only grows; but its volumes hold the

@@ -86,6 +86,22 @@ class ConfigurationEditTest {
   }
 
   @Test
+  void refusedMemberWithTheRightLayoutPublishesSlots() throws Exception {
+    cluster.getProcess(MEMBER).stop();
+    cluster.getVolumes().attachVolume(MEMBER, cluster.createForeignVolume(MEMBER));
+    ServerProcess process = cluster.start(MEMBER);
+    process.waitForEvent("VOLUME_REFUSED", LocalCluster.TIMEOUT);
+
+    try (RejoinClient client =
+        RejoinClient.builder()
+            .seeds(process.getAddress().toString())
+            .timeout(LocalCluster.TIMEOUT)
+            .build()) {
+      assertThat(client.execute(Commands.increment("a", 1))).isEqualTo(1);
+    }
+  }
+
+  @Test
   void tokenWindowChangesOnlyThroughApplyConfig() throws Exception {
     editConfig("token_window = \"20s\"");
     cluster.stopAll();

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * which tests the procedure only.
  */
 class RollingUpgradeTest {
-  private static final String LAUNCHER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
+  static final String LAUNCHER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
   private static final GroupId GROUP = new GroupId(0);
 
   @RegisterExtension final Clusters clusters = new Clusters();
@@ -140,7 +140,7 @@ class RollingUpgradeTest {
   }
 
   private Path findEarlierLauncher() throws IOException {
-    String configuredPath = System.getenv("REJOINDB_EARLIER_LAUNCHER");
+    String configuredPath = System.getenv(LAUNCHER_VARIABLE);
     if (configuredPath != null) {
       return Path.of(configuredPath);
     }

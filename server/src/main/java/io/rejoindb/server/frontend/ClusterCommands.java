@@ -34,10 +34,15 @@ final class ClusterCommands {
         name,
         2,
         (client, _) ->
-            client.context.replica().isLayoutValidated()
+            isLayoutValidated(client.context)
                 ? replyGetter.apply(client.context.topologyReplies())
                 : Reply.error(
                     "NOTAPPLIED this replica has no data and knows no leader; ask another"));
+  }
+
+  /** A process on a refused volume learns of its leader only through gossip. */
+  private static boolean isLayoutValidated(FrontendContext context) {
+    return context.replica().isLayoutValidated() || context.topology().hasOwnGroupView();
   }
 
   /** The state is always ok: ioredis would give up the whole cluster for one group's election. */

@@ -69,6 +69,11 @@ public final class Topology {
     return ownGroup;
   }
 
+  /** Returns whether a view that a leader of this process's group published has arrived. */
+  public boolean hasOwnGroupView() {
+    return findView(getOwnGroup()) != null;
+  }
+
   /** Returns a number that grows whenever {@link #getMembers} may give another result. */
   public long getRevision() {
     return revision.get();

@@ -1,0 +1,94 @@
+package io.rejoindb.acceptance.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Mixes this build with the one that {@code REJOINDB_EARLIER_LAUNCHER} names. */
+@EnabledIfEnvironmentVariable(named = RollingUpgradeTest.LAUNCHER_VARIABLE, matches = ".+")
+@Execution(ExecutionMode.CONCURRENT)
+class EarlierBuildTest {
+  private static final GroupId GROUP = new GroupId(0);
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+  private final Path earlierLauncher = Path.of(System.getenv(RollingUpgradeTest.LAUNCHER_VARIABLE));
+  private Path launcherLink;
+
+  @Test
+  void volumesWithoutReplicatedSettingsRefuseAnotherGroupCount() throws Exception {
+    LocalCluster cluster = startCluster(earlierLauncher, 2);
+    RejoinClient client = clusters.connect(cluster);
+    client.execute(Commands.increment("c", 1)); // Slot 7365
+    MemberName name = cluster.getLayout().getMemberName(GROUP, 0);
+    Path watermarkFile = cluster.getVolumes().getVolume(name).resolve("watermarks");
+    Conditions.waitUntil("a saved watermark", () -> Files.exists(watermarkFile));
+    SampleVolumesTest.assertReplicasAgree(cluster); // Every member has then applied the key.
+    cluster.stopAll();
+
+    selectLauncher(Cli.getLauncher().script());
+    Path configFile = cluster.getConfig().getFile();
+    String originalText = Files.readString(configFile);
+    for (var edit : Map.of(1, "a watermark of group 1", 3, "a key in slot 7365").entrySet()) {
+      Files.writeString(
+          configFile, originalText.replace("groups = 2", "groups = " + edit.getKey()));
+      assertExits(cluster.start(name), 2, edit.getValue());
+    }
+    Files.writeString(configFile, originalText);
+    cluster.startAll();
+    assertThat(client.execute(Commands.increment("c", 1))).isEqualTo(2);
+  }
+
+  @Test
+  void earlierBuildOnAnEmptyVolumeExitsAndResumesOnceUpgraded() throws Exception {
+    LocalCluster cluster = startCluster(Cli.getLauncher().script(), 1);
+    MemberName name = cluster.getLayout().getMemberName(GROUP, 1);
+    cluster.getProcess(name).stop();
+    cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
+
+    selectLauncher(earlierLauncher);
+    assertExits(cluster.start(name), ServerProcess.EXIT_VOLUME_FAILED, "versions up to 2");
+    selectLauncher(Cli.getLauncher().script());
+    cluster.start(name);
+    cluster.waitUntilHealthy();
+    SampleVolumesTest.assertReplicasAgree(cluster);
+  }
+
+  private LocalCluster startCluster(Path launcher, int groupCount) throws Exception {
+    launcherLink = clusters.createDirectory().resolve("rejoindb");
+    selectLauncher(launcher);
+    ClusterLayout layout = new ClusterLayout("orders", groupCount, 3, 0);
+    return clusters.start(
+        clusters.create(layout, 0, Clusters.STABLE_LEADER, new Launcher(launcherLink)));
+  }
+
+  private void selectLauncher(Path launcher) throws IOException {
+    Files.deleteIfExists(launcherLink);
+    Files.createSymbolicLink(launcherLink, launcher.toRealPath());
+  }
+
+  private static void assertExits(ServerProcess process, int expectedCode, String expectedText)
+      throws Exception {
+    process.expectExit();
+    assertThat(process.waitForExit(LocalCluster.TIMEOUT)).isEqualTo(expectedCode);
+    assertThat(process.readLog()).contains(expectedText);
+  }
+}
