@@ -17,7 +17,7 @@ forced recoveries from one ancestor that no watermark linked. The documentation 
   `restore` had reset the epoch to 0, and checked the mechanism instead of the promise.
 
 The audit now writes to two restores of its backup and after the forced recovery (`versions_across_histories`), and
-`BackupRestoreTest` restores in several orders beside the live original.
+`BackupRestoreTest` restores in several orders beside the live original. On 0.1.0 the audit's check reports 102 violations.
 
 ## Options
 

@@ -59,13 +59,24 @@ final class LogRetention {
     }
   }
 
+  /** Returns whether the retention was a quarter above its target, to which it then drops. */
+  boolean shrinkToTarget(long storeBytes) {
+    long targetBytes = computeTargetBytes(storeBytes);
+    long lastBytes = lastRetainedBytes.get();
+    return lastBytes > targetBytes + targetBytes / 4
+        && lastRetainedBytes.compareAndSet(lastBytes, targetBytes);
+  }
+
+  private long computeTargetBytes(long storeBytes) {
+    return Math.clamp(storeBytes, options.minRetainedBytes(), options.maxRetainedBytes());
+  }
+
   /**
    * Follows the store's size, but shrinks by at most 1% per call. That size swings with every
    * compaction, and each segment that is deleted in between has to be filled with zeros again.
    */
   private long updateRetainedBytes(long storeBytes) {
-    long targetBytes =
-        Math.clamp(storeBytes, options.minRetainedBytes(), options.maxRetainedBytes());
+    long targetBytes = computeTargetBytes(storeBytes);
     return lastRetainedBytes.updateAndGet(
         lastBytes -> Math.max(targetBytes, lastBytes - Math.ceilDiv(lastBytes, SHRINK_DIVISOR)));
   }

@@ -200,6 +200,23 @@ public final class Volume implements ImageProvider, Closeable {
     }
   }
 
+  /**
+   * Frees the log that was kept for a larger store, and returns whether maintenance must follow. It
+   * is for a quiet volume, and runs on the thread of {@link #runMaintenance}.
+   */
+  public boolean releaseSurplusLog() throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      if (!retention.shrinkToTarget(data.store().getSizeBytes())) {
+        return false;
+      }
+      retention.compact(data.log(), data.store(), disk.getAvailableBytes());
+      data.log().reclaimSpace(LogIndex.ZERO);
+      return true;
+    } catch (DiskFullException full) {
+      return true;
+    }
+  }
+
   @Override
   public ImageSource exportImage(boolean includeLog) throws IOException {
     ImageExport export = new ImageExport(disk, stores, retention, exportCount.incrementAndGet());

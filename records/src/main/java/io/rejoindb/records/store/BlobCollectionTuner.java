@@ -7,7 +7,7 @@ import org.rocksdb.RocksDBException;
 /**
  * Scales blob garbage collection to the amount of garbage. Each compaction rewrites its live values
  * in the oldest blob files, whether these hold garbage or not; with RocksDB's fixed age cutoff that
- * is a quarter of the store. Confined to the apply thread.
+ * is a quarter of the store. Thread-safe.
  */
 final class BlobCollectionTuner {
   private static final int TOLERATED_GARBAGE_PERCENT = 20;
@@ -15,19 +15,28 @@ final class BlobCollectionTuner {
 
   private final RocksDB database;
   private int cutoffPercent;
+  private boolean isCollectingAll;
 
   BlobCollectionTuner(RocksDB database) {
     this.database = database;
   }
 
+  /** While set, a compaction moves every value that it reads to a new blob file. */
+  synchronized void setCollectingAll(boolean isCollectingAll) {
+    this.isCollectingAll = isCollectingAll;
+    updateAgeCutoff();
+  }
+
   /** Collects one percent of the blob files for each percent of garbage beyond the tolerated. */
-  void updateAgeCutoff() {
+  synchronized void updateAgeCutoff() {
     try {
       long totalBytes = database.getLongProperty("rocksdb.live-blob-file-size");
       long garbageBytes = database.getLongProperty("rocksdb.live-blob-file-garbage-size");
       long garbagePercent = 100 * garbageBytes / Math.max(1, totalBytes);
       int targetPercent =
-          Math.clamp(garbagePercent - TOLERATED_GARBAGE_PERCENT, 0, MAX_CUTOFF_PERCENT);
+          isCollectingAll
+              ? 100
+              : Math.clamp(garbagePercent - TOLERATED_GARBAGE_PERCENT, 0, MAX_CUTOFF_PERCENT);
       if (targetPercent != cutoffPercent) {
         database.setOptions(
             MutableColumnFamilyOptions.builder()

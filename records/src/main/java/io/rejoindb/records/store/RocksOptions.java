@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.storage.disk.DescriptorBudget;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -59,6 +60,16 @@ final class RocksOptions implements AutoCloseable {
     return options;
   }
 
+  /** Lets RocksDB keep up to {@code fileCount} table and blob files open. */
+  void setOpenFileLimit(int fileCount) {
+    // Each shard of the table cache rounds its capacity up, so a small cache has few.
+    int shardCount = Math.clamp(fileCount / 64, 1, 64);
+    options
+        .setMaxOpenFiles(fileCount)
+        .setTableCacheNumshardbits(
+            Integer.numberOfTrailingZeros(Integer.highestOneBit(shardCount)));
+  }
+
   /** Paces the background I/O of the database that is opened next. */
   void addPacer() throws RocksDBException {
     pacer = new BackgroundIoPacer(options);
@@ -81,7 +92,10 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setMaxBackgroundJobs(MIN_BACKGROUND_JOB_COUNT)
         .setAllowConcurrentMemtableWrite(false)
-        // These exist only during the open, which reads the end of every table.
+        // Enough to verify a store. One that serves reads gets its share of the descriptors.
+        .setMaxOpenFiles(DescriptorBudget.MIN_STORE_FILE_COUNT)
+        .setTableCacheNumshardbits(0)
+        // These exist only during the open, which reads the end of up to 16 tables.
         .setMaxFileOpeningThreads(8)
         // Writes files back steadily, so that a flush does not delay the log's fsync.
         .setBytesPerSync(1 << 20)

@@ -44,6 +44,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   private final StoreListener listener;
   private final DigestRegistry digests;
   private final WriteRateTuner tuner;
+  private final StoreCompactor compactor;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestOptions = new ReadOptions();
   private final ReadOptions residentOptions = ResidentRows.createOptions();
@@ -73,6 +74,8 @@ public final class RocksStateStore implements StateStore, RowStore {
     digests = new DigestRegistry(database, this, listener);
     tuner = new WriteRateTuner(database, options.getPacer());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
+    compactor = new StoreCompactor(database, this, tuner.getBlobCollection(), digests, listener);
+    compactor.start();
   }
 
   @Override
@@ -87,7 +90,6 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   @Override
   public void apply(List<LogEntry> entries) throws IOException {
-    digests.releaseUnusedSnapshots(false);
     List<LogEntry> batch = new ArrayList<>();
     int batchBytes = 0;
     for (LogEntry entry : entries) {
@@ -113,6 +115,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     AppliedStateRow nextRow = appliedRow.advance(entries);
     byte[] encoded = encodeBatch(entries, nextRow.createChange());
     try {
+      compactor.recordWrite(encoded.length);
       source.writeBatch(writeOptions, encoded, BATCH_HEADER_SIZE);
       publishSequence(database.getLatestSequenceNumber());
     } catch (RocksDBException failure) {
@@ -331,6 +334,7 @@ public final class RocksStateStore implements StateStore, RowStore {
       return;
     }
     isClosing = true;
+    compactor.cancel();
     listener.onClosing();
     // Never unlocked, so that no further lease is granted.
     var _ = leases.writeLock();
@@ -342,6 +346,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     latestOptions.close();
     residentOptions.close();
     flushedOptions.close();
+    compactor.close();
     options.close();
   }
 }

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.DescriptorBudget;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFile;
 import io.rejoindb.storage.disk.DiskFullException;
@@ -108,6 +109,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
     RocksDB database = null;
     RocksStateStore store = null;
     try (ReadOptions readOptions = new ReadOptions()) {
+      options.setOpenFileLimit(DescriptorBudget.readCurrent().getStoreFileCount());
       options.addPacer();
       database = RocksDB.open(options.getOptions(), pathResolver.apply(directory).toString());
       AppliedStateRow state = AppliedStateRow.read(database, readOptions);

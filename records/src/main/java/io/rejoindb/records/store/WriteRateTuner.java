@@ -38,6 +38,10 @@ final class WriteRateTuner {
     blobCollection = new BlobCollectionTuner(database);
   }
 
+  BlobCollectionTuner getBlobCollection() {
+    return blobCollection;
+  }
+
   void recordWrite(long length) {
     windowBytes += length;
     long nowNanos = System.nanoTime();

@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.storage.disk.DescriptorBudget;
 import java.time.Duration;
 
 /**
@@ -30,7 +31,10 @@ record FrontendOptions(
         Duration.ofMillis(1_500),
         Duration.ofSeconds(10),
         Duration.ofSeconds(10),
-        Math.clamp(runtime.maxMemory() / 4 / ConnectionMemory.BASE_BYTES, 1, 10_000),
+        Math.clamp(
+            runtime.maxMemory() / 4 / ConnectionMemory.BASE_BYTES,
+            1,
+            DescriptorBudget.readCurrent().getClientConnectionCount()),
         Math.min(runtime.maxMemory() / 4, 512 << 20),
         workerLoopCount);
   }

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.storage.disk.DescriptorBudget;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -34,7 +35,8 @@ import java.util.function.Consumer;
  * threads that exist only while needed, so JSON and class loading never delay the event loop.
  */
 public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
-  private static final int MAX_CONNECTION_COUNT = 128;
+  private static final int MAX_CONNECTION_COUNT =
+      DescriptorBudget.readCurrent().getHttpConnectionCount();
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final long CONNECTION_TIMEOUT_SECONDS = 15;
   private static final long WORKER_IDLE_SECONDS = 10;

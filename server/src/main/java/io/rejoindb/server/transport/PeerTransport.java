@@ -12,6 +12,7 @@ import io.netty.util.concurrent.Future;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.disk.DescriptorBudget;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The peer port of a process, and its outbound connections. */
 public final class PeerTransport implements PeerConnector {
-  static final int MAX_UNAUTHENTICATED_CONNECTION_COUNT = 512;
+  static final int MAX_UNAUTHENTICATED_CONNECTION_COUNT =
+      DescriptorBudget.readCurrent().getHandshakeCount();
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int DEAD_CONNECTION_TIMEOUT_MILLIS = 4000;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 2;

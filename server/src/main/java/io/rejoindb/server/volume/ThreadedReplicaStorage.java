@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * such work, so none of them delays a sync.
  */
 public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
+  private static final long IDLE_MAINTENANCE_SECONDS = 3;
+
   private final Volume volume;
   private final StorageListener listener;
   private final StorageSupervisor supervisor;
@@ -44,6 +47,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   /** While set, applies are skipped: they may be waiting for the space that the discard frees. */
   private volatile boolean storeDiscardPending;
+
+  /** Confined to {@link #maintainer}. */
+  private boolean hasRecentMaintenance;
 
   /** The base that the core knows. Used on the core's thread only. */
   private LogPosition reportedBase;
@@ -76,6 +82,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
             this::applyToStore,
             this::reclaimSpace);
     scheduleMaintenance();
+    scheduleIdleMaintenance();
   }
 
   /** Returns the server of this volume's images, which is closed with this storage. */
@@ -253,7 +260,22 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     }
   }
 
+  /** Maintenance otherwise follows a segment roll, which an idle log never reaches. */
+  private void scheduleIdleMaintenance() {
+    CompletableFuture.delayedExecutor(IDLE_MAINTENANCE_SECONDS, TimeUnit.SECONDS, maintainer)
+        .execute(() -> supervisor.run(this::runIdleMaintenance));
+  }
+
+  private void runIdleMaintenance() throws IOException {
+    if (!hasRecentMaintenance && volume.releaseSurplusLog()) {
+      scheduleMaintenance();
+    }
+    hasRecentMaintenance = false;
+    scheduleIdleMaintenance();
+  }
+
   private void runMaintenance() throws IOException {
+    hasRecentMaintenance = true;
     long phase = installPhase.get();
     LogPosition base = volume.runMaintenance();
     if (volume.isMaintenanceDue()) {

@@ -1,0 +1,172 @@
+package io.rejoindb.records.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * Compacts the whole store in two cases that RocksDB leaves alone: most keys have been deleted and
+ * few writes follow, or flushes have left many small blob files.
+ */
+final class StoreCompactor {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final long MIN_RECLAIMED_BYTES = 1 << 20;
+  private static final int KEY_COUNT_DROP_FACTOR = 4;
+  private static final int TOLERATED_BLOB_FILE_COUNT = 32;
+
+  /** A store tolerates a further blob file for this size, which bounds the rewriting per flush. */
+  private static final long STORE_BYTES_PER_BLOB_FILE = 2 << 20;
+
+  /** The pause after a compaction, as a multiple of its duration. */
+  private static final int PAUSE_FACTOR = 4;
+
+  private final RocksDB database;
+  private final RocksStateStore store;
+  private final BlobCollectionTuner blobCollection;
+  private final Thread thread =
+      Thread.ofPlatform().name("store-compactor").daemon().unstarted(this::run);
+  private final DigestRegistry digests;
+  private final StoreListener listener;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+
+  /** The highest key count since the last compaction. */
+  private final AtomicLong peakKeyCount = new AtomicLong();
+
+  /** Confined to the apply thread. */
+  private long bytesSinceSample;
+
+  /** The size after the last compaction that left no key. Tokens take space too. */
+  private long emptySizeBytes;
+
+  /** The sequence number at which most keys were first seen deleted, or 0 while they are not. */
+  private long deletionSequence;
+
+  StoreCompactor(
+      RocksDB database,
+      RocksStateStore store,
+      BlobCollectionTuner blobCollection,
+      DigestRegistry digests,
+      StoreListener listener) {
+    this.database = database;
+    this.store = store;
+    this.blobCollection = blobCollection;
+    this.digests = digests;
+    this.listener = listener;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Samples the key count, whose peak may be between two polls. */
+  void recordWrite(int byteCount) throws RocksDBException {
+    bytesSinceSample += byteCount;
+    if (bytesSinceSample > MIN_RECLAIMED_BYTES) {
+      bytesSinceSample = 0;
+      peakKeyCount.accumulateAndGet(readKeyCount(), Math::max);
+    }
+  }
+
+  /** Makes the thread release its lease soon. The store is closing. */
+  void cancel() {
+    options.setCanceled(true);
+    LockSupport.unpark(thread);
+  }
+
+  /** Frees native memory. The store has no lease any more. */
+  void close() {
+    options.close();
+  }
+
+  private void run() {
+    try (StoreLease _ = store.tryLease()) {
+      long pauseNanos = 0;
+      while (waitUnlessClosing(POLL_INTERVAL.toNanos() + pauseNanos)) {
+        long startNanos = System.nanoTime();
+        // A snapshot keeps deleted rows, and an idle store would never release it.
+        digests.releaseUnusedSnapshots(false);
+        compactIfDue();
+        pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  private boolean waitUnlessClosing(long nanos) {
+    if (!store.isClosing()) {
+      LockSupport.parkNanos(nanos);
+    }
+    return !store.isClosing();
+  }
+
+  private void compactIfDue() {
+    try {
+      long sizeBytes = store.getSizeBytes();
+      long keyCount = readKeyCount();
+      long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
+      boolean isMostlyDeleted =
+          sizeBytes > MIN_RECLAIMED_BYTES
+              && (keyCount * KEY_COUNT_DROP_FACTOR < peakCount
+                  || (keyCount == 0 && sizeBytes > 2 * emptySizeBytes));
+      boolean isFragmented =
+          database.getLongProperty("rocksdb.num-blob-files")
+              > TOLERATED_BLOB_FILE_COUNT + sizeBytes / STORE_BYTES_PER_BLOB_FILE;
+      long liveBytes = isMostlyDeleted ? sizeBytes / (peakCount + 1) * keyCount : sizeBytes;
+      if (!isMostlyDeleted) {
+        deletionSequence = 0;
+      } else if (deletionSequence == 0) {
+        deletionSequence = database.getLatestSequenceNumber();
+      }
+      if ((isMostlyDeleted || isFragmented)
+          && !hasSnapshotBefore(deletionSequence)
+          && 2 * liveBytes < getAvailableBytes()) {
+        compactAllRows();
+        deletionSequence = 0;
+        peakKeyCount.compareAndSet(peakCount, keyCount);
+        emptySizeBytes = readKeyCount() == 0 && keyCount == 0 ? store.getSizeBytes() : 0;
+      }
+    } catch (RocksDBException failure) {
+      // A cancellation or a full disk leaves the store intact. The next write reports a bad disk.
+      if (RocksFailures.hasCode(failure, Status.Code.Corruption)) {
+        listener.onFailure(RocksFailures.translateUnchecked(failure));
+      }
+    } catch (IOException failure) {
+      listener.onFailure(new StoreException(failure));
+    }
+  }
+
+  /** Such a snapshot would keep the deleted rows through a compaction. */
+  private boolean hasSnapshotBefore(long sequence) throws RocksDBException {
+    long oldestSequence = database.getLongProperty("rocksdb.oldest-snapshot-sequence");
+    return oldestSequence != 0 && oldestSequence < sequence;
+  }
+
+  private void compactAllRows() throws RocksDBException {
+    blobCollection.setCollectingAll(true);
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+    } finally {
+      blobCollection.setCollectingAll(false);
+    }
+  }
+
+  /** The key count is the first field of the metadata row. */
+  private long readKeyCount() throws RocksDBException {
+    byte[] row = database.get(RowFamily.METADATA.allocateKey(0).array());
+    return row == null ? 0 : ByteBuffer.wrap(row).getLong();
+  }
+
+  private long getAvailableBytes() {
+    return Path.of(database.getName()).toFile().getUsableSpace();
+  }
+}
