@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.ServingOptions;
 import java.time.Duration;
 
 /**
@@ -10,14 +11,12 @@ import java.time.Duration;
  *
  * @param blockCacheBytes the size of RocksDB's block cache, outside the heap
  * @param maxRowCacheBytes the size to which the cache of hot records may grow, in direct buffers
- * @param maxQueuedBytes the size of the waiting write requests from which further ones are refused
  * @param maxQueueDelay how long a write request may wait to be executed before it is refused
  * @param clock the clock by which keys expire
  */
 public record RecordOptions(
     long blockCacheBytes,
     long maxRowCacheBytes,
-    long maxQueuedBytes,
     Duration maxQueueDelay,
     TokenPolicy tokenPolicy,
     AgreedClock clock) {
@@ -28,10 +27,14 @@ public record RecordOptions(
     return new RecordOptions(
         blockCacheBytes,
         Math.min(heapBytes / 4, 256 << 20),
-        Math.min(heapBytes / 8, 128 << 20),
         Duration.ofSeconds(1),
         tokenPolicy,
         clock);
+  }
+
+  ServingOptions toServingOptions() {
+    return new ServingOptions(
+        maxQueueDelay, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES, tokenPolicy, clock);
   }
 
   /** Returns the defaults for a service whose only clock is that of this process. */

@@ -7,47 +7,46 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
-import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.records.keyspace.ReadTime;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.serving.TaskLoop;
 import io.rejoindb.records.store.DigestStatus;
 import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.SnapshotPin;
-import io.rejoindb.records.store.StoreException;
-import io.rejoindb.records.store.StoreLease;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record store of one replica, and the commands on it. Thread-safe.
+ * The record store of one replica, and the host of its {@link RequestService} on RocksDB and real
+ * threads. Thread-safe.
  *
  * <p>The volume opens the store through {@link #getStoreFactory} and applies committed entries to
- * it. Between {@link #startServing} and {@link #stopServing}, pipelines execute requests.
+ * it. Between {@link #startServing} and {@link #stopServing}, requests are executed.
  */
 public final class RecordService {
-  private final RecordOptions options;
+
   private final ServingPort port;
-  private final Consumer<Throwable> failureHandler;
-  private final ReadWorkers readWorkers = new ReadWorkers();
+  private final RequestService requests;
   private final RocksStoreFactory storeFactory;
   private final @Nullable LayoutValidator layoutValidator;
   private volatile @Nullable RocksStateStore store;
-  private volatile @Nullable ActiveSession activeSession;
 
   /** Creates a service that belongs to no cluster. An empty store starts in the latest format. */
   public RecordService(
-      RecordOptions options, ServingPort port, Consumer<Throwable> failureHandler) {
-    this(options, null, port, failureHandler);
+      RecordOptions options,
+      ServingPort port,
+      TaskLoop coreLoop,
+      Consumer<Throwable> failureHandler) {
+    this(options, null, port, coreLoop, failureHandler);
   }
 
   /**
@@ -55,6 +54,7 @@ public final class RecordService {
    *
    * @param configuredSettings if the applied state contradicts their layout, opening the store or
    *     applying an entry throws a {@link io.rejoindb.config.ConfigException}
+   * @param coreLoop runs the write executor for as long as that takes little of its time
    * @param failureHandler is told, on any thread, that a request could not be executed, after which
    *     the replica must stop serving. It gets a {@link
    *     io.rejoindb.storage.disk.CorruptDataException} for a failed checksum, another {@link
@@ -64,10 +64,15 @@ public final class RecordService {
       RecordOptions options,
       @Nullable GroupSettings configuredSettings,
       ServingPort port,
+      TaskLoop coreLoop,
       Consumer<Throwable> failureHandler) {
-    this.options = options;
+
     this.port = port;
-    this.failureHandler = failureHandler;
+    TaskLoop writerLoop =
+        new OffloadingLoop(coreLoop, WorkerThreads.createPool("write-executor", 1));
+    requests =
+        new RequestService(
+            options.toServingOptions(), port, writerLoop, new WorkerThreads(), failureHandler);
     layoutValidator = configuredSettings == null ? null : new LayoutValidator(configuredSettings);
     storeFactory =
         new RocksStoreFactory(
@@ -88,65 +93,17 @@ public final class RecordService {
   }
 
   /** Starts to execute requests under {@code session}. The store must be open. */
-  public synchronized void startServing(ServingSession session) {
-    stopServing();
-    RocksStateStore current = requireNonNull(store, "the store is not open");
-    current.setCacheEnabled(true);
-    WriteExecutor executor =
-        new WriteExecutor(session, port, current, readWorkers, options, this::reportFailure);
-    activeSession =
-        new ActiveSession(
-            session,
-            current,
-            executor,
-            new ReadBarrier(session, port, current),
-            Prefetcher.createForSlowReads(current, readWorkers));
-    executor.start();
+  public void startServing(ServingSession session) {
+    requests.startServing(session, requireNonNull(store, "the store is not open"));
   }
 
   /** Ends the serving session, if there is one. Does not wait. Closing the store does this too. */
-  public synchronized void stopServing() {
-    ActiveSession ended = activeSession;
-    if (ended != null) {
-      activeSession = null;
-      ended.executor().stop();
-      ended.barrier().close();
-      ended.store().setCacheEnabled(false);
-    }
+  public void stopServing() {
+    requests.stopServing();
   }
 
-  /** Opens the pipeline of a connection whose only thread is {@code connectionExecutor}. */
-  public RecordPipeline openPipeline(
-      Executor connectionExecutor, RecordPipeline.Listener listener) {
-    return new RecordPipeline(this, connectionExecutor, listener);
-  }
-
-  /**
-   * Runs {@code encoding}, which reads a slice of the streamed reply of {@code request}, on a
-   * thread that may wait for the disk. The result is false if the reply cannot be continued,
-   * because the store has closed or failed. The request must not be released before that result.
-   */
-  public CompletableFuture<Boolean> encodeSlice(Request request, Runnable encoding) {
-    SnapshotPin pin = requireNonNull(request.findPin(), "the reply is not streamed");
-    return CompletableFuture.supplyAsync(
-        () -> tryEncodeSlice(pin, encoding), readWorkers::executeSlice);
-  }
-
-  private boolean tryEncodeSlice(SnapshotPin pin, Runnable encoding) {
-    try (StoreLease lease = pin.tryLease()) {
-      if (lease != null) {
-        encoding.run();
-      }
-      return lease != null;
-    } catch (RuntimeException | Error failure) {
-      reportFailure(failure);
-      return false;
-    }
-  }
-
-  /** Confirms leadership and the commit index, for a caller that reads no record. */
-  public void confirmRead(ServingSession session, ReadCallback callback) {
-    port.confirmRead(session, callback);
+  public RequestService getRequestService() {
+    return requests;
   }
 
   /**
@@ -156,12 +113,12 @@ public final class RecordService {
    */
   public CompletableFuture<Optional<LogIndex>> proposeDigestMarker() {
     CompletableFuture<Optional<LogIndex>> result = new CompletableFuture<>();
-    ActiveSession current = activeSession;
-    if (current == null) {
+    ServingSession session = requests.findSession();
+    if (session == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     port.propose(
-        current.session(),
+        session,
         EntryPayload.encodeDigestMarker(),
         new ProposalCallback() {
           @Override
@@ -196,38 +153,15 @@ public final class RecordService {
    * result.
    */
   public void requestGroupUpdate(GroupFormat format, long tokenWindowMillis) {
-    ActiveSession current = activeSession;
-    if (current != null) {
-      GroupSettings settings = requireNonNull(layoutValidator).getEffectiveSettings();
-      current
-          .executor()
-          .requestGroupState(
-              new GroupState(format, settings.withTokenWindowMillis(tokenWindowMillis)));
-    }
+    GroupSettings settings = requireNonNull(layoutValidator).getEffectiveSettings();
+    requests.requestGroupState(
+        new GroupState(format, settings.withTokenWindowMillis(tokenWindowMillis)));
   }
 
   /** Returns the digest at a marker. The first call starts to compute it, so poll. Never blocks. */
   public DigestStatus findDigest(LogIndex markerIndex) {
     RocksStateStore current = store;
     return current == null ? new DigestStatus.Unavailable() : current.findDigest(markerIndex);
-  }
-
-  @Nullable ActiveSession getActiveSession() {
-    return activeSession;
-  }
-
-  ReadWorkers getReadWorkers() {
-    return readWorkers;
-  }
-
-  ReadTime createReadTime() {
-    return new ReadTime(options.clock());
-  }
-
-  void reportFailure(Throwable failure) {
-    stopServing();
-    failureHandler.accept(
-        failure instanceof StoreException wrapper ? requireNonNull(wrapper.getCause()) : failure);
   }
 
   private final class StoreObserver implements StoreListener {
@@ -245,11 +179,7 @@ public final class RecordService {
 
     @Override
     public void onApplied() {
-      ActiveSession current = activeSession;
-      if (current != null) {
-        current.barrier().releaseReads();
-        current.executor().onProgress();
-      }
+      requests.onApplied();
     }
 
     @Override
@@ -259,7 +189,7 @@ public final class RecordService {
 
     @Override
     public void onFailure(RuntimeException failure) {
-      reportFailure(failure);
+      requests.reportFailure(failure);
     }
   }
 }

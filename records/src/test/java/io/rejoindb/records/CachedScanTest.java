@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.store.CacheMissException;
 import io.rejoindb.records.store.RocksStateStore;
@@ -47,7 +49,9 @@ class CachedScanTest extends ServingFixture {
     write("HSET h c 2");
     write("HDEL h a");
     KeyspaceReader cached =
-        new KeyspaceReader(getStore().getCachedRows(), leader.service.createReadTime());
+        new KeyspaceReader(
+            getStore().getCachedRows(),
+            new ReadTime(() -> AgreedTime.ofMillis(leader.timeMillis.get())));
     assertThat(cached.openHash("h".getBytes(UTF_8)).readAllFields())
         .extracting(field -> new String(field.name(), UTF_8))
         .containsExactlyInAnyOrder("b", "c");

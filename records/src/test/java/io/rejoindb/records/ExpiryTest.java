@@ -41,8 +41,7 @@ class ExpiryTest extends ServingFixture {
     List<Long> arrivalTimes = new CopyOnWriteArrayList<>();
     leader.afterClockRead =
         () -> {
-          if (Thread.currentThread().getName().equals("write-executor")
-              && arrivalTimes.size() < pauseCount) {
+          if (arrivalTimes.size() < pauseCount) {
             long startNanos = System.nanoTime();
             waitUntil(() -> System.nanoTime() - startNanos > Duration.ofMillis(5).toNanos());
             long arrivalTime = leader.timeMillis.addAndGet(5);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
@@ -26,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** In commands and expected replies, {@code $} stands for {@link #VALUE}. */
 class LargeValueTest extends ServingFixture {
+  private static final int MIN_CHUNK_WINDOW = 4;
+  private static final int MAX_CHUNK_WINDOW = 12;
   private static final int CHUNK_COUNT = 8;
   private static final String VALUE = createValue(1, CHUNK_COUNT * CHUNK_BYTES - 7);
 
@@ -83,9 +86,9 @@ class LargeValueTest extends ServingFixture {
     for (int index = 0; index < 16; index++) {
       replies.addAll(leader.connect().send(expand("SET key" + index + " $")));
     }
-    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MAX_CHUNK_WINDOW);
+    waitUntil(() -> leader.getUncommittedCount() == MAX_CHUNK_WINDOW);
     replies.addAll(leader.connect().send("SET small 1"));
-    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MAX_CHUNK_WINDOW + 1);
+    waitUntil(() -> leader.getUncommittedCount() == MAX_CHUNK_WINDOW + 1);
     leader.setCommitHeld(false);
     assertThat(formatAll(replies)).containsOnly("OK");
   }
@@ -192,27 +195,10 @@ class LargeValueTest extends ServingFixture {
   }
 
   @Test
-  void refusesLargeWritesInOverloadButNotSmallOnes() throws IOException {
-    leader.close();
-    leader = new TestReplica(directory.resolve("small"), TokenPolicy.DEFAULT, 1000).startServing();
-    client = leader.connect();
-    var replies = startStaging("SET a $");
-    assertThat(leader.connect().call(expand("SET b $"))).startsWith("NOTAPPLIED");
-    int uncommittedCount = leader.getUncommittedCount();
-    var smallReplies = leader.connect().send("SET c 1");
-    waitUntil(() -> leader.getUncommittedCount() > uncommittedCount);
-    leader.setCommitHeld(false);
-    assertThat(formatAll(replies)).containsExactly("OK");
-    assertThat(formatAll(smallReplies)).containsExactly("OK");
-    assertThat(call("SET b $")).isEqualTo("OK");
-  }
-
-  @Test
   void refusesAnOverdueWriteUnlessItsStagingHasBegun() throws IOException {
     leader.close();
     leader =
-        new TestReplica(
-                directory.resolve("slow"), TokenPolicy.DEFAULT, 32 << 20, Duration.ofSeconds(1))
+        new TestReplica(directory.resolve("slow"), TokenPolicy.DEFAULT, Duration.ofSeconds(1))
             .startServing();
     client = leader.connect();
     var replies = startStaging("SET a $");
@@ -259,7 +245,7 @@ class LargeValueTest extends ServingFixture {
     leader.setCommitHeld(true);
     var replies =
         client.send(Stream.of(commands).map(LargeValueTest::expand).toArray(String[]::new));
-    waitUntil(() -> leader.getUncommittedCount() == DeferredWrites.MIN_CHUNK_WINDOW);
+    waitUntil(() -> leader.getUncommittedCount() == MIN_CHUNK_WINDOW);
     return replies;
   }
 

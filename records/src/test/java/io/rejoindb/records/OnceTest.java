@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -113,7 +114,7 @@ class OnceTest extends ServingFixture {
   void forgetsATokenOnlyAfterItsWindow(boolean isSequenced) throws IOException {
     Duration window = Duration.ofMillis(200);
     TokenPolicy policy = new TokenPolicy(window, 1 << 20);
-    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy, 1 << 20)) {
+    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy)) {
       TestConnection connection = replica.startServing().connect();
       byte[] token = createToken(isSequenced, 1);
       long startNanos = System.nanoTime();
@@ -128,7 +129,7 @@ class OnceTest extends ServingFixture {
   @Test
   void lateSequencedTokenOutlivesTheHigherOnesOfItsStream() throws IOException {
     TokenPolicy policy = new TokenPolicy(Duration.ofMillis(500), 1 << 20);
-    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy, 1 << 20)) {
+    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy)) {
       TestConnection connection = replica.startServing().connect();
       assertThat(callOnce(connection, createToken(true, 9), "INCR a")).isEqualTo("1");
       assertThat(connection.call("RJ.ONCE b marker INCR b")).isEqualTo("1");
@@ -144,7 +145,7 @@ class OnceTest extends ServingFixture {
   @Test
   void fullTableRefusesNewTokensAndKeepsOldOnes() throws IOException {
     TokenPolicy policy = new TokenPolicy(Duration.ofHours(1), 10);
-    try (TestReplica replica = new TestReplica(directory.resolve("full"), policy, 1 << 20)) {
+    try (TestReplica replica = new TestReplica(directory.resolve("full"), policy)) {
       TestConnection connection = replica.startServing().connect();
       assertThat(connection.call("RJ.ONCE a t1 INCR a")).isEqualTo("1");
       assertThat(connection.call("RJ.ONCE a t2 INCR a")).startsWith("NOTAPPLIED");
@@ -157,7 +158,7 @@ class OnceTest extends ServingFixture {
   void tokenOutlivesItsWindowOnAMonotonicClockThatRunsAhead() throws IOException {
     Duration window = Duration.ofMillis(10);
     try (TestReplica replica =
-        new TestReplica(directory.resolve("short"), new TokenPolicy(window, 1 << 20), 1 << 20)) {
+        new TestReplica(directory.resolve("short"), new TokenPolicy(window, 1 << 20))) {
       TestConnection connection = replica.startServing().connect();
       for (int windowCount = 0; windowCount < 5; windowCount++) {
         assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");

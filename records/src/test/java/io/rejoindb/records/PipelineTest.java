@@ -5,9 +5,7 @@ import static io.rejoindb.records.TestReplica.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.port.ProposalCallback;
-import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.resp.Reply;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -130,26 +128,6 @@ class PipelineTest extends ServingFixture {
     assertThat(client.call("GET a")).isEqualTo("NOT_LEADER");
     leader.startServing().setCommitHeld(false);
     assertThat(client.call("INCR a")).isEqualTo("1");
-  }
-
-  @Test
-  void refusesWritesInOverloadAndRecovers() throws IOException {
-    try (TestReplica small =
-        new TestReplica(directory.resolve("small"), TokenPolicy.DEFAULT, 1000).startServing()) {
-      small.setCommitHeld(true);
-      TestConnection connection = small.connect();
-      List<CompletableFuture<Reply>> replies = new ArrayList<>();
-      for (int count = 1; count <= 16; count++) {
-        replies.addAll(connection.send("INCR a"));
-        waitUntil(() -> small.getUncommittedCount() == replies.size());
-      }
-      replies.addAll(connection.send("SET b " + "x".repeat(2000)));
-      connection.waitForSubmission();
-      assertThat(small.connect().call("INCR a")).startsWith("NOTAPPLIED");
-      small.setCommitHeld(false);
-      assertThat(formatAll(replies)).endsWith("16", "OK");
-      assertThat(connection.call("INCR a")).isEqualTo("17");
-    }
   }
 
   @Test

@@ -11,6 +11,8 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.Disk;
@@ -48,7 +50,8 @@ final class RecordBenchmark implements ServingPort {
   private static final byte[] ONCE = "RJ.ONCE".getBytes(UTF_8);
 
   private final RecordService service =
-      new RecordService(RecordOptions.createDefault(), this, Throwable::printStackTrace);
+      new RecordService(
+          RecordOptions.createDefault(), this, new ThreadLoop(), Throwable::printStackTrace);
   private final ExecutorService applyThread = Executors.newSingleThreadExecutor();
   private final StateStore store;
   private final byte[][] keys;

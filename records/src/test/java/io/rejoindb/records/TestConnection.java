@@ -6,15 +6,14 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.TokenResult;
+import io.rejoindb.records.serving.RecordPipeline;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,21 +22,14 @@ import java.util.stream.Stream;
 final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
   static final Reply NOT_LEADER = Reply.error("NOT_LEADER");
 
-  private final ExecutorService loop =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadLoop loop = new ThreadLoop();
   private final RecordPipeline pipeline;
   private final ArrayDeque<Map.Entry<Request, CompletableFuture<Reply>>> pending =
       new ArrayDeque<>();
   private volatile boolean canAcceptReplies = true;
 
   TestConnection(RecordService service) {
-    pipeline = service.openPipeline(loop, this);
+    pipeline = new RecordPipeline(service.getRequestService(), loop, this);
   }
 
   /** Executes a command, and returns its reply as {@link #format} prints it. */
@@ -98,7 +90,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    loop.shutdownNow();
+    loop.close();
   }
 
   static byte[][] splitWords(String command) {

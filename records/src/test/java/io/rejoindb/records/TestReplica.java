@@ -16,6 +16,7 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -60,6 +61,7 @@ final class TestReplica implements ServingPort, AutoCloseable {
   final LocalDisk disk;
   StateStore store;
 
+  private final ThreadLoop coreLoop = new ThreadLoop();
   private final List<DataEntry> log = new ArrayList<>();
   private final ArrayDeque<PendingProposal> proposals = new ArrayDeque<>();
   private final List<TestConnection> connections = new ArrayList<>();
@@ -72,27 +74,25 @@ final class TestReplica implements ServingPort, AutoCloseable {
   private record PendingProposal(byte[] payload, ProposalCallback callback) {}
 
   TestReplica(Path directory) throws IOException {
-    this(directory, TokenPolicy.DEFAULT, 32 << 20);
+    this(directory, TokenPolicy.DEFAULT);
   }
 
-  TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes) throws IOException {
-    this(directory, tokenPolicy, maxQueuedBytes, Duration.ofMinutes(1));
+  TestReplica(Path directory, TokenPolicy tokenPolicy) throws IOException {
+    this(directory, tokenPolicy, Duration.ofMinutes(1));
   }
 
-  TestReplica(Path directory, TokenPolicy tokenPolicy, long maxQueuedBytes, Duration maxQueueDelay)
-      throws IOException {
-    this(directory, tokenPolicy, maxQueuedBytes, maxQueueDelay, null);
+  TestReplica(Path directory, TokenPolicy tokenPolicy, Duration maxQueueDelay) throws IOException {
+    this(directory, tokenPolicy, maxQueueDelay, null);
   }
 
   /** Creates a member of a group, whose empty store has the initial format. */
   TestReplica(Path directory, TokenPolicy tokenPolicy, GroupSettings settings) throws IOException {
-    this(directory, tokenPolicy, 32 << 20, Duration.ofMinutes(1), settings);
+    this(directory, tokenPolicy, Duration.ofMinutes(1), settings);
   }
 
   private TestReplica(
       Path directory,
       TokenPolicy tokenPolicy,
-      long maxQueuedBytes,
       Duration maxQueueDelay,
       @Nullable GroupSettings settings)
       throws IOException {
@@ -109,9 +109,10 @@ final class TestReplica implements ServingPort, AutoCloseable {
         };
     service =
         new RecordService(
-            new RecordOptions(8 << 20, 1 << 20, maxQueuedBytes, maxQueueDelay, tokenPolicy, clock),
+            new RecordOptions(8 << 20, 1 << 20, maxQueueDelay, tokenPolicy, clock),
             settings,
             this,
+            coreLoop,
             failures::add);
     store = service.getStoreFactory().open(disk, STORE_DIRECTORY);
   }
@@ -244,6 +245,7 @@ final class TestReplica implements ServingPort, AutoCloseable {
     store.close();
     disk.close();
     connections.forEach(TestConnection::close);
+    coreLoop.close();
     assertThat(failures).isEmpty();
   }
 

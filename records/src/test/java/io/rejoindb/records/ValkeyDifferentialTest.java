@@ -16,6 +16,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -73,7 +75,7 @@ class ValkeyDifferentialTest extends ServingFixture {
           valkey.execute(splitWords("EXISTS " + CommandGenerator.KEYS.replace('|', ' ')));
         }
         Reply expected = valkey.execute(splitWords(command));
-        Reply actual = client.execute(splitWords(command));
+        Reply actual = executeWithTemporaryHold(command);
         if (!areEquivalent(name, expected, actual)) {
           differences.putIfAbsent(
               name,
@@ -85,6 +87,18 @@ class ValkeyDifferentialTest extends ServingFixture {
       }
     }
     assertThat(differences.values()).isEmpty();
+  }
+
+  /** A write that turns out to be long runs on a snapshot, and so waits for the store. */
+  private Reply executeWithTemporaryHold(String command) {
+    TestReplica current = leader;
+    var release =
+        CompletableFuture.runAsync(
+            () -> current.setApplyHeld(false),
+            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+    Reply reply = client.execute(splitWords(command));
+    release.cancel(false);
+    return reply;
   }
 
   @Test

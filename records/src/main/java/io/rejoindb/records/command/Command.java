@@ -33,8 +33,7 @@ public final class Command {
 
   enum Kind {
     READ,
-    /** A read that may take long. */
-    SCAN,
+
     WRITE,
     OUT_OF_SCOPE
   }
@@ -46,6 +45,8 @@ public final class Command {
 
   /** These store their argument as a part of a value, whose chunks have other boundaries. */
   private static final Set<String> RANGE_WRITE_NAMES = Set.of("append", "setrange");
+
+  private static final int ARGUMENT_WORK_BYTES = 128;
 
   private final String name;
   private final String group;
@@ -103,11 +104,6 @@ public final class Command {
     return kind == Kind.WRITE;
   }
 
-  /** Returns whether the command is a read that may take long. */
-  public boolean isScan() {
-    return kind == Kind.SCAN;
-  }
-
   /** Returns false for a Valkey command that is out of scope. */
   public boolean isSupported() {
     return kind != Kind.OUT_OF_SCOPE;
@@ -155,6 +151,7 @@ public final class Command {
    * @throws CommandException for an error reply, in which case the command has had no effect
    */
   public Reply execute(KeyspaceReader keyspace, byte[][] arguments) {
+    keyspace.countWork((long) ARGUMENT_WORK_BYTES * arguments.length);
     return handler.execute(keyspace, new Arguments(name, arguments));
   }
 

@@ -26,12 +26,6 @@ final class CommandGroup {
     return this;
   }
 
-  /** Adds a read that may take long even if its rows are cached. */
-  CommandGroup addScan(String name, int arity, KeyPositions keys, Handler<KeyspaceReader> handler) {
-    commands.add(new Command(name, groupName, arity, keys, Kind.SCAN, handler));
-    return this;
-  }
-
   CommandGroup addWrite(
       String name, int arity, KeyPositions keys, Handler<KeyspaceWriter> handler) {
     Handler<KeyspaceReader> atomicHandler =

@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordLimits;
 import java.util.Arrays;
 
@@ -15,6 +16,12 @@ public record GlobPattern(byte[] pattern) {
       throw new CommandException(
           "ERR pattern exceeds the limit of " + RecordLimits.MAX_KEY_BYTES + " bytes");
     }
+  }
+
+  /** Like {@link #matches(byte[])}, but counts the work of the worst case. */
+  boolean matches(KeyspaceReader keyspace, byte[] text) {
+    keyspace.countWork((long) pattern.length * text.length / 2);
+    return matches(text);
   }
 
   /** Takes at most the product of the two lengths in time: only the last star is retried. */

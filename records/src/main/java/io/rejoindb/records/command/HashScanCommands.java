@@ -7,6 +7,7 @@ import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.HashReplies.Content;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,8 +30,8 @@ final class HashScanCommands {
         .addRead("hgetall", 2, key, createListHandler(Content.NAMES_AND_VALUES))
         .addRead("hkeys", 2, key, createListHandler(Content.NAMES))
         .addRead("hvals", 2, key, createListHandler(Content.VALUES))
-        .addScan("hscan", -3, key, HashScanCommands::executeHscan)
-        .addScan(HRANDFIELD, -2, key, HashScanCommands::executeHrandfield)
+        .addRead("hscan", -3, key, HashScanCommands::executeHscan)
+        .addRead(HRANDFIELD, -2, key, HashScanCommands::executeHrandfield)
         .getCommands();
   }
 
@@ -50,7 +51,7 @@ final class HashScanCommands {
         hash.readPage(options.cursor(), options.count(), ScanOptions.MAX_PAGE_BYTES);
     List<Reply> elements = new ArrayList<>();
     for (HashField field : page.fields()) {
-      if (options.pattern().matches(field.name())) {
+      if (options.pattern().matches(keyspace, field.name())) {
         elements.add(Reply.bulk(field.name()));
         if (options.hasValues()) {
           elements.add(Reply.bulk(field.value()));
@@ -94,6 +95,7 @@ final class HashScanCommands {
       Collections.shuffle(sample, random);
       return sample.subList(0, Math.clamp(count, 0, sample.size()));
     }
+    keyspace.countWork(-count * ReplySizes.ELEMENT_OVERHEAD_BYTES);
     List<HashField> fields = new ArrayList<>();
     while (fields.size() < -count) {
       HashField field = sample.get(random.nextInt(sample.size()));

@@ -46,7 +46,7 @@ final class LcsCommand {
 
   static List<Command> createCommands() {
     return new CommandGroup("string")
-        .addScan("lcs", -3, Command.KeyPositions.FIRST_TWO, LcsCommand::executeLcs)
+        .addRead("lcs", -3, Command.KeyPositions.FIRST_TWO, LcsCommand::executeLcs)
         .getCommands();
   }
 
@@ -67,6 +67,8 @@ final class LcsCommand {
       throw new CommandException(
           "ERR If you want both the length and indexes, please just use IDX.");
     }
+    keyspace.countWork(
+        Math.min(MAX_CELL_COUNT, (long) first.length * second.length) * Character.BYTES);
     LcsCommand table = new LcsCommand(first, second);
     Reply length = Reply.integer(table.getLength(first.length, second.length));
     if (flags.contains("IDX")) {

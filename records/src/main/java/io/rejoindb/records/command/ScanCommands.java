@@ -28,9 +28,9 @@ final class ScanCommands {
 
   static List<Command> createCommands() {
     return new CommandGroup("generic")
-        .addScan("scan", -2, KeyPositions.NONE, ScanCommands::executeScan)
-        .addScan("keys", 2, KeyPositions.NONE, ScanCommands::executeKeys)
-        .addScan("randomkey", 1, KeyPositions.NONE, ScanCommands::executeRandomkey)
+        .addRead("scan", -2, KeyPositions.NONE, ScanCommands::executeScan)
+        .addRead("keys", 2, KeyPositions.NONE, ScanCommands::executeKeys)
+        .addRead("randomkey", 1, KeyPositions.NONE, ScanCommands::executeRandomkey)
         .getCommands();
   }
 
@@ -51,7 +51,7 @@ final class ScanCommands {
         }
         previousSlot = record.getSlot();
         byte[] key = record.getKey();
-        if (options.pattern().matches(key)
+        if (options.pattern().matches(keyspace, key)
             && (options.typeName() == null || options.typeName().equals(record.getTypeName()))) {
           keyspace.countReadBytes(key.length);
           pageBytes += key.length;

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowOverlay;
@@ -8,9 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and deletes the chunks of large values.
@@ -24,9 +25,30 @@ public final class ChunkWriter {
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private final IntConsumer writtenBytesCounter;
-  private final IdentityHashMap<byte[], ChunkedValue> stagedValuesByArgument =
-      new IdentityHashMap<>();
+  private final List<StagedValue> stagedValues = new ArrayList<>();
   private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
+
+  /** What a fork has done with large values. Null in any other writer. */
+  private @Nullable ForkState forkState;
+
+  private static final class ForkState {
+    final List<byte[]> writtenValues = new ArrayList<>();
+    long writtenBytes;
+    boolean hasUnstagedValue;
+    boolean hasDeletedAllValues;
+
+    /** The limit matters because values of commands that were rolled back stay in the list. */
+    void addValue(byte[] content, boolean isStaged) {
+      writtenBytes += content.length;
+      if (writtenBytes <= RecordLimits.MAX_WRITTEN_BYTES) {
+        writtenValues.add(content);
+        hasUnstagedValue |= !isStaged;
+      }
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Records of this type are never compared.
+  record StagedValue(byte[] content, ChunkedValue value) {}
 
   @SuppressWarnings("ArrayRecordComponent") // The array is only read, and never compared.
   private record PendingChunk(ChunkedValue value, int index, byte[] argument) {}
@@ -44,7 +66,7 @@ public final class ChunkWriter {
     for (byte[] argument : arguments) {
       ChunkedValue value = new ChunkedValue(++metadata.lastVersion, argument.length);
       values.add(value);
-      stagedValuesByArgument.put(argument, value);
+      stagedValues.add(new StagedValue(argument, value));
       for (int index = 0; index < value.getChunkCount(); index++) {
         pendingChunks.add(new PendingChunk(value, index, argument));
       }
@@ -74,19 +96,55 @@ public final class ChunkWriter {
     forgetStagedValues();
   }
 
-  /** Stores {@code content}, without writing a chunk if that very array has been staged. */
+  /** Stores {@code content}, without writing a chunk if it has been staged. */
   ChunkedValue writeValue(byte[] content) {
-    ChunkedValue staged = stagedValuesByArgument.get(content);
-    if (staged != null && pendingChunks.isEmpty()) {
-      // Only the row records the use, so a rollback undoes it.
-      List<ChunkedValue> unreferencedValues = readUnreferencedValues();
-      if (unreferencedValues.remove(staged)) {
-        writeUnreferencedValues(unreferencedValues);
-        writtenBytesCounter.accept(content.length);
-        return staged;
+    ChunkedValue staged = takeStagedValue(content);
+    if (forkState != null) {
+      forkState.addValue(content, staged != null);
+    }
+    return staged != null
+        ? staged
+        : writeRange(new ChunkedValue(++metadata.lastVersion, 0), 0, content);
+  }
+
+  /**
+   * A fork has only its own request's values, and computes them anew, so it compares their bytes.
+   */
+  @SuppressWarnings("ReferenceEquality") // Elsewhere, equal bytes may be those of another request.
+  private @Nullable ChunkedValue takeStagedValue(byte[] content) {
+    for (StagedValue staged : listStagedValues()) {
+      if (forkState == null ? staged.content == content : Arrays.equals(staged.content, content)) {
+        // Only the row records the use, so a rollback undoes it.
+        List<ChunkedValue> unreferencedValues = readUnreferencedValues();
+        if (unreferencedValues.remove(staged.value)) {
+          writeUnreferencedValues(unreferencedValues);
+          writtenBytesCounter.accept(content.length);
+          return staged.value;
+        }
       }
     }
-    return writeRange(new ChunkedValue(++metadata.lastVersion, 0), 0, content);
+    return null;
+  }
+
+  /** Returns the staged values once all their chunks are in the log, and until then none. */
+  List<StagedValue> listStagedValues() {
+    return pendingChunks.isEmpty() ? List.copyOf(stagedValues) : List.of();
+  }
+
+  /** Makes this the writer of a fork, whose request owns {@code values}. */
+  void adoptStagedValues(List<StagedValue> values) {
+    forkState = new ForkState();
+    stagedValues.addAll(values);
+  }
+
+  List<byte[]> listValuesToStage() {
+    return requireNonNull(forkState).hasUnstagedValue ? forkState.writtenValues : List.of();
+  }
+
+  void mergeStagingState(ChunkWriter forkWriter) {
+    if (requireNonNull(forkWriter.forkState).hasDeletedAllValues) {
+      forgetStagedValues();
+    }
   }
 
   /** Overwrites or extends {@code value}, fills a gap with zeros, and returns the new reference. */
@@ -115,11 +173,14 @@ public final class ChunkWriter {
   /** Deletes staged values too. Their request then writes them in its own entry. */
   void deleteAllValues() {
     overlay.deleteFamily(RowFamily.CHUNK);
+    if (forkState != null) {
+      forkState.hasDeletedAllValues = true;
+    }
     forgetStagedValues();
   }
 
   private void forgetStagedValues() {
-    stagedValuesByArgument.clear();
+    stagedValues.clear();
     pendingChunks.clear();
   }
 

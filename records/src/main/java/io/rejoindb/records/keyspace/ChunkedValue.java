@@ -69,6 +69,7 @@ public record ChunkedValue(long id, int length) {
     int firstIndex = offset / CHUNK_BYTES;
     // Read before the allocation, which a reader of the cache would waste.
     byte[] firstChunk = readChunk(rows, firstIndex);
+    rows.countWork(byteCount);
     byte[] range = new byte[byteCount];
     copyOverlap(firstChunk, firstIndex * CHUNK_BYTES, range, offset);
     for (int index = firstIndex + 1; index < countChunks(offset + byteCount); index++) {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
@@ -42,9 +43,22 @@ final class ExpiryIndex {
     if (newTime != StoredRecord.NO_EXPIRY) {
       RowKey indexKey = RowKeys.forExpiry(newTime, key);
       overlay.putRow(indexKey, new byte[0]);
-      if (indexKey.compareTo(lowerBound) < 0) {
-        lowerBound = indexKey;
-      }
+      includeKey(indexKey);
+    }
+  }
+
+  /** Makes this the index of a fork, whose lower bound covers only the rows that it adds. */
+  void ignoreStoredRows() {
+    lowerBound = RowFamily.EXPIRY.getRange().end();
+  }
+
+  void includeRowsOf(ExpiryIndex forkIndex) {
+    includeKey(forkIndex.lowerBound);
+  }
+
+  private void includeKey(RowKey indexKey) {
+    if (indexKey.compareTo(lowerBound) < 0) {
+      lowerBound = indexKey;
     }
   }
 

@@ -4,14 +4,14 @@ import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Lists the keys of a range. A first scan counts them, because a reply starts with its length. */
 public final class KeyListReader extends RowScanReader {
   private final RowRange range;
-  private final Predicate<byte[]> keyFilter;
+  private final BiPredicate<KeyspaceReader, byte[]> keyFilter;
 
-  private KeyListReader(RowRange range, Predicate<byte[]> keyFilter) {
+  private KeyListReader(RowRange range, BiPredicate<KeyspaceReader, byte[]> keyFilter) {
     super(range);
     this.range = range;
     this.keyFilter = keyFilter;
@@ -19,12 +19,12 @@ public final class KeyListReader extends RowScanReader {
 
   /** Returns an array of the keys of the records in {@code range} that pass {@code keyFilter}. */
   public static Reply listKeys(
-      KeyspaceReader keyspace, RowRange range, Predicate<byte[]> keyFilter) {
+      KeyspaceReader keyspace, RowRange range, BiPredicate<KeyspaceReader, byte[]> keyFilter) {
     long keyCount = 0;
     RowRange matchRange = range;
     try (RecordCursor records = keyspace.openCursor(range, ScanOrder.ASCENDING)) {
       for (StoredRecord record; (record = records.readNextHeader()) != null; ) {
-        if (keyFilter.test(record.getKey()) && keyCount++ == 0) {
+        if (keyFilter.test(keyspace, record.getKey()) && keyCount++ == 0) {
           matchRange = range.startAt(record.rowKey());
         }
       }
@@ -38,7 +38,7 @@ public final class KeyListReader extends RowScanReader {
       byte[] header = seekRow(keyspace).getValuePrefix(StoredRecord.HEADER_SIZE);
       StoredRecord record = new StoredRecord(getRowKey(), header);
       consumeRow();
-      if (!keyspace.isExpired(record) && keyFilter.test(record.getKey())) {
+      if (!keyspace.isExpired(record) && keyFilter.test(keyspace, record.getKey())) {
         return ValueReplies.holdBytes(keyspace, record.getKey());
       }
     }

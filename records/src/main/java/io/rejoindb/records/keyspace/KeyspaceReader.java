@@ -29,6 +29,7 @@ public class KeyspaceReader {
   private static final int HEADROOM_BYTES = 3 * STREAMED_PART_BYTES;
 
   private final RowReader rows;
+  private @Nullable KeyspaceMetadata storedMetadata;
   private long readBytes;
   private long streamedBytes;
   private @Nullable ReplyResources resources;
@@ -68,6 +69,13 @@ public class KeyspaceReader {
     if (resources != null) {
       resources.holdBytes(length + ReplySizes.ELEMENT_OVERHEAD_BYTES);
     }
+  }
+
+  /**
+   * Counts computation that is not in proportion to the rows read; see {@link RowReader#countWork}.
+   */
+  public final void countWork(long byteCount) {
+    rows.countWork(byteCount);
   }
 
   /** Returns the reply of {@code command}, with no streamed part. */
@@ -203,11 +211,17 @@ public class KeyspaceReader {
   }
 
   KeyspaceMetadata getMetadata() {
-    return KeyspaceMetadata.read(rows);
+    if (storedMetadata == null) {
+      storedMetadata = KeyspaceMetadata.read(rows);
+    }
+    return storedMetadata;
   }
 
   /** Called for an expired record that a lookup by key has found. */
   void discardExpired(StoredRecord record) {}
+
+  /** Called with the expiry time of each record that was found live. */
+  void recordLiveExpiry(long expiryTime) {}
 
   final @Nullable StoredRecord findRecordToReplace(RowKey rowKey) {
     byte[] row = rows.getValue(rowKey);
@@ -234,6 +248,7 @@ public class KeyspaceReader {
     if (time.hasReached(expiryTime)) {
       throw new UnloggedExpiryException();
     }
+    recordLiveExpiry(expiryTime);
     return false;
   }
 

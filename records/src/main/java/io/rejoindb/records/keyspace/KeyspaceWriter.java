@@ -27,18 +27,21 @@ import org.jspecify.annotations.Nullable;
  * The leader's view of the keyspace during one serving session: it reads what earlier commands
  * wrote, and collects the effects of commands for the next log entry. Confined to one thread.
  */
-public final class KeyspaceWriter extends KeyspaceReader {
+public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Up to this many field rows are deleted one by one: range tombstones slow RocksDB's reads. */
   private static final int MAX_POINT_DELETION_COUNT = 256;
 
-  private static final int MAX_EXPIRY_BATCH_BYTES = 256 << 10;
+  /** A change of up to this size to a value in chunks is always made in place. */
+  private static final int MAX_IN_PLACE_BYTES = 512 << 10;
 
   /** The agreed time may step forward, so no wait for an expiry is longer than this. */
   private static final long MAX_EXPIRY_WAIT_MILLIS = 1000;
 
-  private final RowOverlay overlay;
+  final RowOverlay overlay;
+  final ExpiryIndex expiryIndex;
+
   private final KeyspaceMetadata metadata;
-  private final ExpiryIndex expiryIndex;
+  private final KeyspaceForks forks = new KeyspaceForks(this);
   private final TokenTable tokens;
   private final TokenClock tokenClock = new TokenClock();
   private final ChunkWriter chunks;
@@ -56,6 +59,11 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   /** Creates the writer of a session in {@code history}. */
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
+    this(overlay, tokenPolicy);
+    VersionEpochs.enterHistory(history, overlay, metadata);
+  }
+
+  KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy) {
     super(overlay, new ReadTime(() -> null));
     this.overlay = overlay;
     this.metadata = KeyspaceMetadata.read(overlay);
@@ -64,7 +72,6 @@ public final class KeyspaceWriter extends KeyspaceReader {
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
     this.groupState = GroupState.read(overlay);
     tokens.applySettings(groupState.settings());
-    VersionEpochs.enterHistory(history, overlay, metadata);
   }
 
   /**
@@ -79,10 +86,9 @@ public final class KeyspaceWriter extends KeyspaceReader {
     tokens.advanceTime(tokenClock.advanceTime(entryTime.reachedMillis(), elapsedMillis));
     if (metadata.clockMillis <= entryTime.currentMillis()) {
       metadata.clockMillis = Math.max(metadata.clockMillis, entryTime.reachedMillis());
-    } else if (expiryIndex.findExpiredKeys(metadata.clockMillis).isEmpty()) {
+    } else if (expiryIndex.getEarliestTime() > metadata.clockMillis) {
       metadata.clockMillis = entryTime.reachedMillis();
     } else {
-      deleteExpiredRecords();
       return false;
     }
     return true;
@@ -102,6 +108,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   /** Changes the group's format and settings. The open entry must have no command yet. */
   public void updateGroupState(GroupState requested) {
+    forks.recordChangeOfAllSlots();
     groupState = groupState.writeUpdate(requested, overlay);
     tokens.applySettings(groupState.settings());
   }
@@ -148,6 +155,15 @@ public final class KeyspaceWriter extends KeyspaceReader {
   public void countWrittenBytes(int length) {
     requestStartBytes -= length;
     checkWrittenBytes();
+  }
+
+  /** Returns whether requests run only to find the rows that they read. */
+  public boolean isDryRun() {
+    return false;
+  }
+
+  public KeyspaceForks getForks() {
+    return forks;
   }
 
   public TokenTable getTokens() {
@@ -197,11 +213,17 @@ public final class KeyspaceWriter extends KeyspaceReader {
   public int writeRange(byte[] key, @Nullable StoredRecord current, long offset, byte[] part) {
     RecordLimits.checkValueLength(offset + part.length);
     int length = Math.max(current == null ? 0 : current.getLength(), (int) offset + part.length);
-    if (current != null && current.isChunked()) {
+    // A new value can be staged, so it is worth rewriting up to twice the bytes that change.
+    long changedBytes =
+        offset + part.length - Math.min(offset, current == null ? 0 : current.getLength());
+    if (current != null
+        && current.isChunked()
+        && changedBytes <= Math.max(MAX_IN_PLACE_BYTES, length / 2)) {
       byte[] body = chunks.writeRange(current.getChunkedValue(), (int) offset, part).encode();
       putRecordRow(current.rowKey(), current, current.getEncoding(), current.getExpiryTime(), body);
     } else {
-      byte[] value = current == null ? new byte[length] : Arrays.copyOf(current.copyBody(), length);
+      countWork(length);
+      byte[] value = current == null ? new byte[length] : Arrays.copyOf(readValue(current), length);
       System.arraycopy(part, 0, value, (int) offset, part.length);
       updateString(key, current, value);
     }
@@ -269,10 +291,11 @@ public final class KeyspaceWriter extends KeyspaceReader {
       overlay.deleteFamily(RowFamily.EXPIRY);
       chunks.deleteAllValues();
       metadata.keyCount = 0;
+      forks.recordChangeOfAllSlots();
     }
   }
 
-  /** Returns for how long, at least, {@link #deleteExpiredRecords} has nothing to do. */
+  /** Returns for how long, at least, {@link #findExpiredKeys} finds nothing. */
   public long getMillisUntilNextExpiry(AgreedTime now) {
     long earliestTime = expiryIndex.getEarliestTime();
     return earliestTime <= metadata.clockMillis && now.reachedMillis() < metadata.clockMillis
@@ -280,17 +303,13 @@ public final class KeyspaceWriter extends KeyspaceReader {
         : Math.min(earliestTime - now.reachedMillis(), MAX_EXPIRY_WAIT_MILLIS);
   }
 
-  /** Deletes some of the expired records. */
-  public void deleteExpiredRecords() {
-    long maxOpenBytes = overlay.getOpenBytes() + MAX_EXPIRY_BATCH_BYTES;
-    for (byte[] key : expiryIndex.findExpiredKeys(metadata.clockMillis)) {
-      if (overlay.getOpenBytes() > maxOpenBytes) {
-        return;
-      }
-      beginRequest(null);
-      // A lookup deletes a record that has expired.
-      findRecordToReplace(RowKeys.forRecord(key));
-    }
+  public long getLoggedClockMillis() {
+    return metadata.clockMillis;
+  }
+
+  /** Returns the first keys that expire by {@code timeMillis}. A lookup deletes an expired key. */
+  public List<byte[]> findExpiredKeys(long timeMillis) {
+    return expiryIndex.findExpiredKeys(timeMillis);
   }
 
   @Override
@@ -314,6 +333,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
   void putRecordRow(
       RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] body) {
     long version = allocateVersion();
+    forks.recordChange(rowKey);
     if (current == null) {
       metadata.keyCount++;
       creationLog.recordCreation(rowKey);
@@ -325,6 +345,7 @@ public final class KeyspaceWriter extends KeyspaceReader {
 
   void deleteRecordRow(StoredRecord record) {
     metadata.keyCount--;
+    forks.recordChange(record.rowKey());
     expiryIndex.updateRow(record.rowKey(), record.getExpiryTime(), StoredRecord.NO_EXPIRY);
     deleteRow(record.rowKey());
   }
@@ -337,6 +358,12 @@ public final class KeyspaceWriter extends KeyspaceReader {
   void deleteRow(RowKey key) {
     overlay.deleteRow(key);
     checkWrittenBytes();
+  }
+
+  private byte[] readValue(StoredRecord string) {
+    return string.isChunked()
+        ? string.getChunkedValue().readRange(overlay, 0, string.getLength())
+        : string.copyBody();
   }
 
   private void checkWrittenBytes() {

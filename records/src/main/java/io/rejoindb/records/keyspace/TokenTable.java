@@ -1,5 +1,7 @@
 package io.rejoindb.records.keyspace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,9 @@ public final class TokenTable {
   /** The most recently used of {@link #streams}. Consecutive requests tend to share it. */
   private @Nullable TokenStream lastStream;
 
+  /** The new results of a fork, by token. Null in any other table. */
+  private @Nullable SequencedMap<RowKey, TokenResult> withheldResults;
+
   TokenTable(
       RowOverlay overlay,
       KeyspaceMetadata metadata,
@@ -70,6 +76,9 @@ public final class TokenTable {
 
   /** Returns the result stored for {@code token}, or null if the token is new. */
   public @Nullable TokenResult findResult(byte[] token) {
+    if (withheldResults != null && withheldResults.containsKey(new RowKey(token))) {
+      return withheldResults.get(new RowKey(token));
+    }
     TokenStream stream = findStream(token);
     if (stream == null) {
       return findStoredResult(token, null, 0);
@@ -96,6 +105,11 @@ public final class TokenTable {
 
   /** Stores the result of a new token. Afterwards only the whole request may be rolled back. */
   public void addResult(byte[] token, TokenResult result) {
+    if (withheldResults != null) {
+      withheldResults.put(new RowKey(token), result);
+      undoLog.accept(withheldResults::pollLastEntry);
+      return;
+    }
     TokenStream stream = findStream(token);
     if (stream != null && getNumber(token) > stream.highestNumber) {
       scheduleRun(stream);
@@ -113,6 +127,32 @@ public final class TokenTable {
           result.encode(ByteBuffer.allocate(result.getEncodedSize())).array());
       metadata.tokenGenerationBytes += (long) token.length + result.getEncodedSize();
     }
+  }
+
+  TokenPolicy getPolicy() {
+    return policy;
+  }
+
+  /**
+   * Makes this the table of a fork. Only the writer's own table knows in which row a result
+   * belongs.
+   */
+  void withholdResults() {
+    withheldResults = new LinkedHashMap<>();
+  }
+
+  boolean hasWithheldResults() {
+    return withheldResults != null && !withheldResults.isEmpty();
+  }
+
+  /** Adds the results of {@code forkTable}, unless one of their tokens has been used meanwhile. */
+  boolean tryAddWithheldResults(TokenTable forkTable) {
+    SequencedMap<RowKey, TokenResult> results = requireNonNull(forkTable.withheldResults);
+    if (results.keySet().stream().anyMatch(token -> findResult(token.bytes()) != null)) {
+      return false;
+    }
+    results.forEach((token, result) -> addResult(token.bytes(), result));
+    return true;
   }
 
   private void scheduleRun(TokenStream stream) {

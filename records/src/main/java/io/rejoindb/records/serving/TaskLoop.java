@@ -19,4 +19,7 @@ public interface TaskLoop extends Executor {
 
   /** Runs {@code task} after {@code delayNanos}. With 0, it runs after the loop's pending I/O. */
   ScheduledTask scheduleTask(long delayNanos, Runnable task);
+
+  /** Announces that the next tasks may take long. Only the loop may call it. */
+  default void expectLongTasks() {}
 }

@@ -4,10 +4,14 @@ package io.rejoindb.records.serving;
 public interface Workers {
   /** A class of tasks with threads of its own, so that it cannot hold up another. */
   enum Pool {
-    /** Tasks that may wait for the disk, but whose work is bounded. */
-    BOUNDED,
-    /** Tasks that may take seconds. */
-    UNBOUNDED
+    /** Reads and fetches that may wait for the disk, but do a few milliseconds of work at most. */
+    SHORT_READS,
+    /** Reads that may take seconds. */
+    LONG_READS,
+    /** Requests of the write executor that may take seconds. */
+    LONG_WRITES,
+    /** Slices of streamed replies. */
+    REPLY_SLICES
   }
 
   /** Runs {@code task} once, and not within this call. Any thread may call it. */

@@ -10,7 +10,7 @@ record CachedRows(RowCache cache, long sequence) implements RowReader {
   public byte @Nullable [] getValue(RowKey key) {
     VersionRing.Version version = cache.findVersion(key, sequence);
     if (version == null) {
-      throw new CacheMissException(false);
+      throw new CacheMissException();
     }
     return version.value();
   }
@@ -20,7 +20,7 @@ record CachedRows(RowCache cache, long sequence) implements RowReader {
     KeyList list = KeyList.findForRange(range);
     VersionRing.Version keys = list == null ? null : cache.findVersion(list.cacheKey(), sequence);
     if (list == null || keys == null || keys.value() == null) {
-      throw new CacheMissException(range.start().bytes()[0] == RowFamily.RECORD.getPrefix());
+      throw new CacheMissException();
     }
     return new KeyListCursor(this, list.decodeKeys(keys.value()), range, order);
   }

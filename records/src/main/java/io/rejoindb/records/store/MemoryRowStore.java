@@ -1,6 +1,7 @@
 package io.rejoindb.records.store;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
@@ -37,6 +38,11 @@ public final class MemoryRowStore implements RowStore {
     this.isMiss = isMiss;
   }
 
+  /** Returns the rows of a store in {@code format} that has no records. */
+  public static Map<RowKey, byte[]> createEmptyRows(GroupFormat format) {
+    return Map.of(AppliedStateRow.KEY, new byte[] {(byte) format.number()});
+  }
+
   /**
    * Applies the next committed entry.
    *
@@ -48,6 +54,8 @@ public final class MemoryRowStore implements RowStore {
         && EntryPayload.readKind(data.payload()) != EntryPayload.KIND_DIGEST_MARKER) {
       rows = isShared ? new TreeMap<>(rows) : rows;
       isShared = false;
+      GroupFormat format = AppliedStateRow.decodeFormat(rows.get(AppliedStateRow.KEY));
+      rows.putAll(createEmptyRows(format.max(EntryPayload.readHighestFormat(List.of(entry)))));
       ChangeReader changes = new ChangeReader(data.payload(), EntryPayload.CHANGES_OFFSET);
       while (changes.advance()) {
         RowKey key = changes.getHeader().key();
@@ -140,7 +148,7 @@ public final class MemoryRowStore implements RowStore {
 
     private void checkHit() {
       if (isMiss.getAsBoolean()) {
-        throw new CacheMissException(false);
+        throw new CacheMissException();
       }
     }
   }

@@ -40,7 +40,7 @@ final class ResidentRows implements RowView {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    return source.readValue(options, key, visibleSequence.getAsLong(), false);
+    return source.readValue(options, key, visibleSequence.getAsLong());
   }
 
   @Override
@@ -52,7 +52,7 @@ final class ResidentRows implements RowView {
         boolean hasRow = rows.advance();
         // RocksDB reports a missing block with the same status as the limit on tombstones.
         if (rows.hasHitSkipLimit()) {
-          throw new CacheMissException(false);
+          throw new CacheMissException();
         }
         return hasRow;
       }

@@ -209,7 +209,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     return new RowReader() {
       @Override
       public byte @Nullable [] getValue(RowKey key) {
-        return source.readValue(latestOptions, key, visibleSequence.get(), false);
+        return source.readValue(latestOptions, key, visibleSequence.get());
       }
 
       @Override
@@ -222,13 +222,6 @@ public final class RocksStateStore implements StateStore, RowStore {
         return pin.pinSnapshot(RocksStateStore.this::takeSnapshot);
       }
     };
-  }
-
-  /** Loads a row into the cache, even if that is full. The caller holds a lease. */
-  public void prefetchRow(RowKey key) {
-    if (!source.cache().containsKey(key)) {
-      source.readValue(latestOptions, key, visibleSequence.get(), true);
-    }
   }
 
   @Override

@@ -95,6 +95,7 @@ public final class RowOverlay implements RowReader {
         }
       }
     }
+    countWork(copy.openBytes);
     pin.addRetainedBytes(copy.openBytes);
     return copy.openEntry.isEmpty() ? copy.store : copy;
   }

@@ -25,6 +25,6 @@ public interface RowReader {
    * @throws CacheMissException if this reader has no state that lasts
    */
   default RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
-    throw new CacheMissException(false);
+    throw new CacheMissException();
   }
 }

@@ -26,7 +26,7 @@ public final class RowSnapshot implements RowView {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    return source.readValue(shared.options, key, sequence, false);
+    return source.readValue(shared.options, key, sequence);
   }
 
   @Override

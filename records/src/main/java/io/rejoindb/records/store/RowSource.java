@@ -12,18 +12,18 @@ import org.rocksdb.WriteOptions;
 /** RocksDB with the two structures that speed up reading it. */
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
-  byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence, boolean isPrefetch) {
+  byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
     VersionRing.Version cached = cache.findVersion(key, sequence);
     if (cached != null) {
       return cached.value();
     }
     try {
       byte[] value = database.get(options, key.bytes());
-      cache.offerValue(key, value, sequence, isPrefetch);
+      cache.offerValue(key, value, sequence, false);
       return value;
     } catch (RocksDBException failure) {
       if (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete) {
-        throw new CacheMissException(false);
+        throw new CacheMissException();
       }
       throw RocksFailures.translateUnchecked(failure);
     }

@@ -6,7 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * as the limits allow, and stops reading from the socket while received requests have to wait.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter
-    implements RequestRouter.Connection {
+    implements RequestRouter.Connection<Exchange> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MOVE_TIMEOUT_MILLIS = 100;
   private static final int MAX_BATCH_COMMAND_COUNT = 64;
@@ -37,7 +39,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final StallMonitor stallMonitor;
 
   private volatile ConnectionLoop loop;
-  private RequestRouter router;
+  private RequestRouter<Exchange> router;
   private @Nullable ScheduledFuture<?> moveTimer;
   private long receivedBytes;
   private long lastProgressNanos = System.nanoTime();
@@ -61,10 +63,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     pipelineRefusal = new PipelineRefusal(channel, client.sequence, reader, this::advance);
     writer =
         new ReplyWriter(
-            channel, context.records(), output, pipelineRefusal::withholdReply, this::advance);
+            channel, context.requests(), output, pipelineRefusal::withholdReply, this::advance);
     stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
-    router = new RequestRouter(context, loop, client, this);
+    router = createRouter();
   }
 
   @Override
@@ -171,6 +173,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     client.isQuitting = true;
     output.flush();
     channel.close();
+  }
+
+  private RequestRouter<Exchange> createRouter() {
+    return new RequestRouter<>(
+        context.requests(),
+        new NettyTaskLoop(loop.getEventLoop()),
+        new TopologyLocator(context, loop.getMetrics()),
+        client.sequence,
+        client.sessionCheck,
+        this);
   }
 
   private void advance() {
@@ -330,7 +342,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         channel,
         () -> {
           loop = target;
-          router = new RequestRouter(context, target, client, this);
+          router = createRouter();
           target.addConnection(this);
           isMoving = false;
           advance();

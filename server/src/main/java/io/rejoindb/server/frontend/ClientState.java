@@ -1,8 +1,8 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.AccessRole;
-import io.rejoindb.records.RequestSequence;
-import io.rejoindb.resp.Reply;
+import io.rejoindb.records.serving.RequestSequence;
+import io.rejoindb.records.serving.SessionCheck;
 import io.rejoindb.resp.RespVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +11,7 @@ final class ClientState {
   final long id;
   final FrontendContext context;
   final String remoteAddress;
+  final SessionCheck sessionCheck = new SessionCheck();
   final ConnectionMemory memory;
   final RequestSequence sequence;
   final Transaction transaction;
@@ -23,12 +24,6 @@ final class ClientState {
   String name = "";
   String libraryName = "";
   String libraryVersion = "";
-
-  /** Must be checked before the next data command is executed. */
-  @Nullable ClientWatermark unverifiedWatermark;
-
-  /** The answer to every data command, once {@code RJ.SESSION} has shown a mismatch. */
-  @Nullable Reply sessionError;
 
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
@@ -50,7 +45,6 @@ final class ClientState {
     version = RespVersion.RESP2;
     role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
     name = "";
-    unverifiedWatermark = null;
-    sessionError = null;
+    sessionCheck.resetCheck(null, null);
   }
 }

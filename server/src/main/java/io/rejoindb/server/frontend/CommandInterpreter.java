@@ -6,10 +6,10 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
-import io.rejoindb.records.Request;
-import io.rejoindb.records.WatchSet;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
@@ -182,8 +182,9 @@ final class CommandInterpreter {
     if (slot == CROSS_SLOT) {
       return Errors.CROSS_SLOT;
     }
-    if (client.sessionError != null) {
-      return client.sessionError;
+    Reply sessionError = client.sessionCheck.findError();
+    if (sessionError != null) {
+      return sessionError;
     }
     return slot == Request.NO_SLOT || ownSlots.contains(slot) ? null : redirectToOtherGroup(slot);
   }

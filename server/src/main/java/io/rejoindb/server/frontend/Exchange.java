@@ -2,9 +2,10 @@ package io.rejoindb.server.frontend;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.Request;
 import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
@@ -13,7 +14,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One command of a connection, from its arrival until its reply is encoded. */
-final class Exchange {
+final class Exchange implements RequestRouter.Exchange {
   /** Covers this object, its reservations and a short reply. */
   static final int OVERHEAD_BYTES = 256;
 
@@ -117,7 +118,8 @@ final class Exchange {
     return request != null;
   }
 
-  Request getRequest() {
+  @Override
+  public Request getRequest() {
     return requireNonNull(request, "the exchange has no request");
   }
 
@@ -138,7 +140,8 @@ final class Exchange {
   }
 
   /** Sets the reply, unless the exchange has been released. */
-  void setReply(Reply finalReply) {
+  @Override
+  public void setReply(Reply finalReply) {
     if (reservation != null) {
       reply = reserveLocalReply(finalReply);
     }

@@ -3,6 +3,7 @@ package io.rejoindb.server.frontend;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.gossip.Topology;
 
 /** What all connections of a process share. Every part is thread-safe. */
@@ -16,4 +17,8 @@ record FrontendContext(
     TopologyReplies topologyReplies,
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
-    ConnectionLoops loops) {}
+    ConnectionLoops loops) {
+  RequestService requests() {
+    return records.getRequestService();
+  }
+}

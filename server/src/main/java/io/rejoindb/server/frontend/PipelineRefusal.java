@@ -1,7 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import io.netty.channel.Channel;
-import io.rejoindb.records.RequestSequence;
+import io.rejoindb.records.serving.RequestSequence;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,8 +2,8 @@ package io.rejoindb.server.frontend;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.rejoindb.records.RecordService;
 import io.rejoindb.records.reply.ReplyEncoder;
+import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
@@ -13,7 +13,7 @@ final class ReplyWriter {
   private static final int STREAMED_SLICE_BYTES = 512 << 10;
 
   private final Channel channel;
-  private final RecordService records;
+  private final RequestService requests;
   private final OutputQueue output;
   private final Predicate<Exchange> isReplyWithheld;
   private final Runnable onSliceEncoded;
@@ -31,12 +31,12 @@ final class ReplyWriter {
    */
   ReplyWriter(
       Channel channel,
-      RecordService records,
+      RequestService requests,
       OutputQueue output,
       Predicate<Exchange> isReplyWithheld,
       Runnable onSliceEncoded) {
     this.channel = channel;
-    this.records = records;
+    this.requests = requests;
     this.output = output;
     this.isReplyWithheld = isReplyWithheld;
     this.onSliceEncoded = onSliceEncoded;
@@ -112,7 +112,7 @@ final class ReplyWriter {
     ByteBuf chunk = output.tryAllocateChunk(STREAMED_SLICE_BYTES);
     if (chunk != null) {
       isSliceRunning = true;
-      records
+      requests
           .encodeSlice(head.getRequest(), () -> encoder.encodeSlice(chunk, chunk.writableBytes()))
           .thenAcceptAsync(isEncoded -> finishStreamedSlice(chunk, isEncoded), channel.eventLoop());
     }

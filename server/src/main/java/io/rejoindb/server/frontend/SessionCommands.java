@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.frontend.LocalCommand.Kind;
 import java.util.List;
@@ -35,9 +36,8 @@ final class SessionCommands {
     }
     try {
       Reply mismatch = findMismatch(client.context, arguments);
-      client.unverifiedWatermark =
-          mismatch == null && wordCount == 6 ? parseWatermark(arguments) : null;
-      client.sessionError = mismatch;
+      client.sessionCheck.resetCheck(
+          mismatch == null && wordCount == 6 ? parseWatermark(arguments) : null, mismatch);
       return mismatch != null ? mismatch : Reply.OK;
     } catch (IllegalArgumentException e) {
       return Reply.error("ERR expected RJ.SESSION cluster-id [group [history-id epoch index]]");

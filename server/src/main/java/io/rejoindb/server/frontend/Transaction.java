@@ -1,9 +1,9 @@
 package io.rejoindb.server.frontend;
 
-import io.rejoindb.records.Request;
-import io.rejoindb.records.WatchSet;
 import io.rejoindb.records.memory.MemoryAccount;
 import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;

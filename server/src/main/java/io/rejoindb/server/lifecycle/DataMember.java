@@ -20,8 +20,8 @@ import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.records.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.balance.LeaderBalancer;
 import io.rejoindb.server.balance.LeaderSpreadCache;
@@ -34,6 +34,7 @@ import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
@@ -81,6 +82,7 @@ final class DataMember implements Member {
             createRecordOptions(node.getConfig(), node.getGroupClock()),
             GroupSettings.fromConfig(node.getConfig(), group),
             port,
+            new NettyTaskLoop(node.getEventLoop()),
             failure -> StorageEvents.reportFailure(node, failure));
     node.setRecordService(records);
     topology =

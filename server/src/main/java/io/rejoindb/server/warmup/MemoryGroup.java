@@ -24,8 +24,9 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.records.ServingPort;
+import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.server.frontend.LocalReplica;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -69,7 +70,9 @@ final class MemoryGroup implements ServingPort, LocalReplica {
   MemoryGroup(EventLoop eventLoop, Consumer<Throwable> failureHandler) throws IOException {
     this.eventLoop = eventLoop;
     this.failureHandler = failureHandler;
-    records = new RecordService(RecordOptions.createDefault(), this, failureHandler);
+    records =
+        new RecordService(
+            RecordOptions.createDefault(), this, new NettyTaskLoop(eventLoop), failureHandler);
     store = records.openStoreInMemory();
   }
 

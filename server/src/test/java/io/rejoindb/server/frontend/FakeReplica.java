@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -14,7 +15,8 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.records.ServingPort;
+import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -34,7 +36,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   static final History HISTORY = History.createInitial(new HistoryId(new UUID(7, 7)));
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  final RecordService records = new RecordService(createOptions(), this, failures::add);
+  final RecordService records;
 
   private final LocalDisk disk;
   private final StateStore store;
@@ -47,7 +49,8 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   private int confirmationCount;
   private boolean hasQuorum = true;
 
-  FakeReplica(Path directory) throws IOException {
+  FakeReplica(Path directory, EventLoop coreLoop) throws IOException {
+    records = new RecordService(createOptions(), this, new NettyTaskLoop(coreLoop), failures::add);
     disk = LocalDisk.lock(Files.createDirectories(directory));
     disk.createDirectory("store");
     store = records.getStoreFactory().open(disk, "store");
@@ -59,7 +62,6 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     return new RecordOptions(
         defaults.blockCacheBytes(),
         defaults.maxRowCacheBytes(),
-        defaults.maxQueuedBytes(),
         Duration.ofMinutes(1),
         defaults.tokenPolicy(),
         defaults.clock());

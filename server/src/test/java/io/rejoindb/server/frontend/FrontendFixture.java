@@ -56,7 +56,7 @@ final class FrontendFixture implements AutoCloseable {
     MemberName name = new MemberName("orders-0-0");
     topology =
         new Topology(layout, name, addresses.get(name), other -> Optional.of(addresses.get(other)));
-    replica = new FakeReplica(directory.resolve("volume"));
+    replica = new FakeReplica(directory.resolve("volume"), coreLoop);
     frontend =
         new Frontend(
             options,

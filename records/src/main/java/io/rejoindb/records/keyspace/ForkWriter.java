@@ -1,0 +1,45 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.ScanOrder;
+import java.util.List;
+
+/**
+ * The writer of a {@link KeyspaceFork}. It records until when the records that it saw stay live.
+ */
+final class ForkWriter extends KeyspaceWriter {
+  private final boolean isDryRun;
+  long earliestLiveExpiryTime = Long.MAX_VALUE;
+
+  ForkWriter(RowReader snapshot, TokenPolicy tokenPolicy, boolean isDryRun) {
+    super(new RowOverlay(snapshot), tokenPolicy);
+    this.isDryRun = isDryRun;
+    expiryIndex.ignoreStoredRows();
+  }
+
+  @Override
+  public boolean isDryRun() {
+    return isDryRun;
+  }
+
+  @Override
+  void recordLiveExpiry(long expiryTime) {
+    earliestLiveExpiryTime = Math.min(earliestLiveExpiryTime, expiryTime);
+  }
+
+  /** A streamed reply looks its records up after the merge, so their expiry times are read now. */
+  @Override
+  RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
+    for (RowRange range : ranges) {
+      if (range.start().bytes()[0] == RowFamily.RECORD.getPrefix()) {
+        try (RecordCursor records = openCursor(range, ScanOrder.ASCENDING)) {
+          while (records.readNextHeader() != null) {}
+        }
+      }
+    }
+    return super.pinRows(ranges, estimatedBytes);
+  }
+}

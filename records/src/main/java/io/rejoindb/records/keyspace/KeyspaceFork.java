@@ -1,0 +1,106 @@
+package io.rejoindb.records.keyspace;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.store.RowReader;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A private copy of the keyspace, in which a worker executes requests against a snapshot. The
+ * writer's thread creates it, hands it to the worker, and may merge it once it has got it back.
+ */
+public final class KeyspaceFork {
+  /** The slots whose records the fork may read or change. */
+  final BitSet slots;
+
+  /**
+   * Whether a record of {@link #slots} has changed outside the fork. Only for the writer's thread.
+   */
+  boolean hasConflict;
+
+  private final long baseVersion;
+  private final long maxVersion;
+  private final long clockMillis;
+  private final AgreedTime time;
+  private final TokenPolicy tokenPolicy;
+  private final CreationLog.@Nullable Copy creationCounts;
+  private final List<ChunkWriter.StagedValue> stagedValues;
+  private @Nullable ForkWriter writer;
+  private long baseKeyCount;
+
+  /** A fork without {@code creationCounts} is a dry run. */
+  KeyspaceFork(
+      KeyspaceWriter parent,
+      BitSet slots,
+      long versionCount,
+      CreationLog.@Nullable Copy creationCounts,
+      List<ChunkWriter.StagedValue> stagedValues) {
+    this.slots = slots;
+    this.creationCounts = creationCounts;
+    this.stagedValues = stagedValues;
+    baseVersion = parent.getMetadata().lastVersion;
+    maxVersion = baseVersion + versionCount;
+    clockMillis = parent.getMetadata().clockMillis;
+    time = parent.getTime();
+    tokenPolicy = parent.getTokens().getPolicy();
+  }
+
+  /** Returns the fork's writer. It may block on the disk. */
+  public KeyspaceWriter openWriter(RowReader snapshot) {
+    ForkWriter opened = new ForkWriter(snapshot, tokenPolicy, creationCounts == null);
+    KeyspaceMetadata metadata = opened.getMetadata();
+    baseKeyCount = metadata.keyCount;
+    metadata.lastVersion = baseVersion;
+    metadata.clockMillis = Math.max(metadata.clockMillis, clockMillis);
+    AgreedTime forkTime =
+        new AgreedTime(metadata.clockMillis, Math.max(time.currentMillis(), metadata.clockMillis));
+    opened.time = new ReadTime(() -> forkTime);
+    opened.getTokens().withholdResults();
+    opened.getChunks().adoptStagedValues(stagedValues);
+    if (creationCounts != null) {
+      opened.getCreationLog().adoptCopy(creationCounts);
+    }
+    writer = opened;
+    return opened;
+  }
+
+  /**
+   * Returns whether the fork must be merged. If not, it was a read of the snapshot, whose result
+   * holds whatever has changed since.
+   */
+  public boolean needsMerge() {
+    ForkWriter result = requireNonNull(writer);
+    return result.overlay.getOpenBytes() > 0
+        || result.getTokens().hasWithheldResults()
+        || result.getCreationLog().wasQueried();
+  }
+
+  /** Returns the large values that the fork stored, or none if all of them were staged. */
+  public List<byte[]> listValuesToStage() {
+    return needsMerge() ? requireNonNull(writer).getChunks().listValuesToStage() : List.of();
+  }
+
+  /**
+   * Adds the fork's effects to the current request of {@code parent}, unless executing the request
+   * there could give another result.
+   */
+  boolean tryMergeInto(KeyspaceWriter parent) {
+    ForkWriter result = requireNonNull(writer);
+    KeyspaceMetadata metadata = parent.getMetadata();
+    if (hasConflict
+        || result.getMetadata().lastVersion > maxVersion
+        || result.earliestLiveExpiryTime <= metadata.clockMillis
+        || !parent.getTokens().tryAddWithheldResults(result.getTokens())) {
+      return false;
+    }
+    parent.overlay.addOpenChanges(result.overlay);
+    parent.expiryIndex.includeRowsOf(result.expiryIndex);
+    parent.getChunks().mergeStagingState(result.getChunks());
+    parent.getCreationLog().addCreations(result.getCreationLog());
+    metadata.keyCount += result.getKeyCount() - baseKeyCount;
+    return true;
+  }
+}

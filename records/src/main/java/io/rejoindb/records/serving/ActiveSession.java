@@ -1,0 +1,24 @@
+package io.rejoindb.records.serving;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The parts of the request path that live as long as one serving session. Thread-safe. */
+final class ActiveSession {
+  final SessionContext context;
+  final WriteExecutor executor;
+
+  private final Map<TaskLoop, ReadBarrier> barriersByLoop = new ConcurrentHashMap<>();
+
+  ActiveSession(SessionContext context) {
+    this.context = context;
+    executor = new WriteExecutor(context);
+  }
+
+  ReadBarrier getReadBarrier(TaskLoop loop) {
+    ReadBarrier barrier = barriersByLoop.get(loop);
+    return barrier != null
+        ? barrier
+        : barriersByLoop.computeIfAbsent(loop, _ -> new ReadBarrier(context, loop));
+  }
+}

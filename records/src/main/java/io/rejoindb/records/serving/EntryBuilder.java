@@ -1,0 +1,99 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.RowReader;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one log entry at a time with the turns of the ready queues and a staged chunk. */
+final class EntryBuilder {
+  /**
+   * Bounds a pass in time, and keeps most payloads short of what G1 treats as a humongous object.
+   */
+  private static final long MAX_ENTRY_WORK_BYTES = 512 << 10;
+
+  final ProposalWindow window;
+  final TurnRunner turns;
+  final ExpirySweeper sweeper;
+
+  private final WriterState state;
+  private final WriteScheduler scheduler;
+  private final RowFetcher fetcher;
+  private final ValueStager stager;
+  private long lastEntryMillis;
+
+  EntryBuilder(
+      SessionContext context, WriterState state, WriteScheduler scheduler, ProposalWindow window) {
+    this.state = state;
+    this.scheduler = scheduler;
+    this.window = window;
+    fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
+    stager = new ValueStager(state.keyspace().getChunks());
+    turns = new TurnRunner(context, state, scheduler, fetcher, stager);
+    sweeper = new ExpirySweeper(state.keyspace(), scheduler);
+    lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(context.writerLoop().getNanos());
+  }
+
+  void releaseAppliedEntries() {
+    window.collectAppliedEntries();
+    window.releaseChanges(fetcher.getReleasableEntryCount());
+  }
+
+  /**
+   * Builds an entry, and proposes it unless it is empty. Returns whether more work is ready.
+   *
+   * @param groupState the format and settings that the entry starts, or null to keep them
+   */
+  boolean buildEntry(
+      RowReader storedRows, AgreedTime time, long nowNanos, @Nullable GroupState groupState) {
+    KeyspaceWriter keyspace = state.keyspace();
+    Proposal proposal = new Proposal();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - lastEntryMillis;
+    lastEntryMillis += elapsedMillis;
+    state.rows().setStoredRows(storedRows);
+    try {
+      if (groupState != null) {
+        keyspace.updateGroupState(groupState);
+      }
+      boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
+      sweeper.startSweepIfDue(time, nowNanos);
+      boolean hasMoreWork =
+          canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
+      window.proposeEntry(proposal, keyspace);
+      return hasMoreWork;
+    } catch (RuntimeException | Error failure) {
+      if (proposal.sizeBytes == 0) {
+        proposal.reportResult(WriteResult.NOT_LEADER);
+      }
+      throw failure;
+    } finally {
+      state.rows().setStoredRows(null);
+    }
+  }
+
+  private boolean runTurns(Proposal proposal, long nowNanos) {
+    long endBytes = state.meter().getWorkBytes() + MAX_ENTRY_WORK_BYTES;
+    while (scheduler.hasReadyQueue() && state.meter().getWorkBytes() < endBytes) {
+      turns.runTurn(scheduler.beginTurn(), proposal, nowNanos, false);
+    }
+    // With a backlog of small requests, entries are slow to commit and the window would starve it.
+    if (stager.hasChunk() && (stager.isWindowOpen() || scheduler.hasReadyQueue())) {
+      WriteQueue stagedQueue = stager.stageChunk(proposal);
+      if (stagedQueue != null) {
+        turns.runTurn(stagedQueue, proposal, nowNanos, false);
+      }
+    }
+    return scheduler.hasReadyQueue() || (stager.hasChunk() && stager.isWindowOpen());
+  }
+
+  /** The holder of a lock cannot run either, so the sweeper must not wait for it. */
+  private boolean runOnlySweeper(Proposal proposal, long nowNanos) {
+    boolean isReady = scheduler.tryBeginTurn(sweeper.queue);
+    if (isReady) {
+      turns.runTurn(sweeper.queue, proposal, nowNanos, true);
+    }
+    return isReady;
+  }
+}

@@ -1,0 +1,81 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.RequestDecoder;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request of the write executor that is too long for its loop, and its latest attempt in a fork.
+ */
+final class LongWrite {
+  /** The most work that a request may do while no other can write. */
+  private static final long MAX_EXCLUSIVE_WORK_BYTES = 8 << 20;
+
+  private static final int MIN_VERSION_COUNT = 256;
+
+  final WriteQueue queue;
+  final BitSet slots;
+  private final Request request;
+
+  /** Is set from the start of an attempt until its result has been used. */
+  @Nullable KeyspaceFork fork;
+
+  boolean isOnWorker;
+  boolean hasStagedResults;
+  int conflictCount;
+  private volatile boolean isCancelled;
+
+  /** Written by the worker before it hands the request back. */
+  private boolean isAborted;
+
+  LongWrite(WriteQueue queue) {
+    this.queue = queue;
+    request = queue.requests.element();
+    slots = request.listSlots();
+  }
+
+  /** After a conflict, an attempt keeps other writes off its slots. */
+  boolean holdsLock() {
+    return conflictCount > 0 && fork != null;
+  }
+
+  /** Exceeding the reserved versions counts as a conflict, so each conflict raises their number. */
+  long estimateVersionCount() {
+    return (MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES)
+        << (2 * conflictCount);
+  }
+
+  /** Makes a running attempt end soon. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /** Returns whether the last attempt ended without a result. */
+  boolean isAborted() {
+    return isAborted;
+  }
+
+  /** Executes the request in {@link #fork}. Runs on a worker. */
+  void executeAttempt(SessionContext context) {
+    boolean isExclusive = holdsLock() && slots.cardinality() == HashSlots.SLOT_COUNT;
+    isAborted = true;
+    var _ =
+        context.tryReadSnapshot(snapshot -> {
+          MeteredRows rows = new MeteredRows(snapshot, () -> isCancelled);
+          try {
+            request.execute(
+                requireNonNull(fork)
+                    .openWriter(
+                        rows.limitWork(
+                            isExclusive ? MAX_EXCLUSIVE_WORK_BYTES : MeteredRows.NO_LIMIT)));
+            isAborted = false;
+          } catch (WorkLimitException _) {
+            // The request is refused.
+          }
+        });
+  }
+}

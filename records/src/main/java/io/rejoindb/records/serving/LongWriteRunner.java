@@ -1,0 +1,169 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.KeyspaceForks;
+import io.rejoindb.resp.Reply;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Executes the requests that are too long for the executor's loop, each in a {@link KeyspaceFork}
+ * on a worker, while other writes go on.
+ *
+ * <p>The first attempt is optimistic. If it changes something and its slots have changed meanwhile,
+ * it is repeated while other writes to those slots wait. Safety rests on the check at the merge
+ * alone; the lock only lets the attempt succeed.
+ */
+final class LongWriteRunner {
+  /** Bounds the memory of forks. The owner of the staged values is admitted beyond it. */
+  private static final int MAX_ADMITTED_COUNT = 3;
+
+  private static final int MAX_CONFLICT_COUNT = 3;
+  private static final Reply CONFLICT_ERROR =
+      Reply.error(
+          "NOTAPPLIED the keys of this long request kept changing while it ran; retry it, or split it");
+
+  private final SessionContext context;
+  private final KeyspaceForks forks;
+  private final ValueStager stager;
+  private final WriteScheduler scheduler;
+  private final Map<WriteQueue, LongWrite> admittedWrites = new LinkedHashMap<>();
+  private final SequencedSet<WriteQueue> queuesAwaitingAdmission = new LinkedHashSet<>();
+  private final Set<WriteQueue> queuesAwaitingLock = new LinkedHashSet<>();
+
+  LongWriteRunner(
+      SessionContext context, KeyspaceForks forks, ValueStager stager, WriteScheduler scheduler) {
+    this.context = context;
+    this.forks = forks;
+    this.stager = stager;
+    this.scheduler = scheduler;
+  }
+
+  boolean isAdmitted(WriteQueue queue) {
+    return !admittedWrites.isEmpty() && admittedWrites.containsKey(queue);
+  }
+
+  /** Makes {@code queue} wait if another has locked its slot, and returns whether it did. */
+  boolean suspendIfLocked(WriteQueue queue) {
+    if (admittedWrites.isEmpty() || queue.requests.element().isLoopTask()) {
+      return false;
+    }
+    int slot = queue.requests.element().getSlot();
+    for (LongWrite write : admittedWrites.values()) {
+      if (write.holdsLock() && (slot == Request.NO_SLOT || write.slots.get(slot))) {
+        // A finished attempt never waits, so two holders of locks cannot wait for each other.
+        LongWrite own = admittedWrites.get(queue);
+        return (own == null || own.fork == null) && queuesAwaitingLock.add(queue);
+      }
+    }
+    return false;
+  }
+
+  /** Resumes {@code queue} once its first request is admitted. */
+  void addRequest(WriteQueue queue) {
+    if (admittedWrites.size() < MAX_ADMITTED_COUNT || stager.isOwner(queue)) {
+      admittedWrites.put(queue, new LongWrite(queue));
+      scheduler.resumeQueue(queue);
+    } else {
+      queuesAwaitingAdmission.add(queue);
+    }
+  }
+
+  /**
+   * Takes the next step of an admitted request. Returns true if it has its reply and its effects
+   * are in the open entry; otherwise its queue is resumed later. After a miss it may be repeated.
+   */
+  boolean advanceRequest(WriteQueue queue, Proposal proposal) {
+    LongWrite write = requireNonNull(admittedWrites.get(queue));
+    KeyspaceFork fork = write.fork;
+    if (fork == null) {
+      startAttempt(write, proposal);
+      return false;
+    }
+    if (!write.isAborted()) {
+      List<byte[]> values = write.hasStagedResults ? List.of() : fork.listValuesToStage();
+      if (!values.isEmpty()) {
+        // The next attempt finds these values in the log, and so has only small effects.
+        stager.addValues(queue, values);
+        write.hasStagedResults = true;
+        endAttempt(write);
+        return false;
+      }
+      if (!fork.needsMerge() || forks.tryMergeFork(fork)) {
+        return true;
+      }
+      if (write.conflictCount < MAX_CONFLICT_COUNT) {
+        endAttempt(write);
+        write.conflictCount++;
+        scheduler.resumeQueue(queue);
+        return false;
+      }
+    }
+    queue.requests.element().refuseExecution(CONFLICT_ERROR);
+    return true;
+  }
+
+  /** Forgets the first request of {@code queue}, which must not be on a worker. */
+  void removeRequest(WriteQueue queue) {
+    if (admittedWrites.isEmpty()) {
+      return;
+    }
+    queuesAwaitingAdmission.remove(queue);
+    queuesAwaitingLock.remove(queue);
+    LongWrite write = admittedWrites.remove(queue);
+    if (write != null) {
+      endAttempt(write);
+    }
+    if (admittedWrites.size() < MAX_ADMITTED_COUNT && !queuesAwaitingAdmission.isEmpty()) {
+      addRequest(queuesAwaitingAdmission.removeFirst());
+    }
+  }
+
+  /** Returns whether a worker has the request of {@code queue}, and if so makes it stop soon. */
+  boolean cancelWorker(WriteQueue queue) {
+    LongWrite write = admittedWrites.get(queue);
+    if (write != null) {
+      write.cancel();
+    }
+    return write != null && write.isOnWorker;
+  }
+
+  private void startAttempt(LongWrite write, Proposal proposal) {
+    write.fork =
+        forks.openFork(write.slots, write.estimateVersionCount(), stager.isOwner(write.queue));
+    proposal.isRequired = true;
+    proposal.addApplyAction(() -> {
+      write.isOnWorker = true;
+      context.workers().executeTask(Workers.Pool.LONG_WRITES, () -> runWorker(write));
+    });
+  }
+
+  private void runWorker(LongWrite write) {
+    write.executeAttempt(context);
+    context
+        .writerLoop()
+        .execute(() -> {
+          // The merge takes time in proportion to the effects.
+          context.writerLoop().expectLongTasks();
+          write.isOnWorker = false;
+          scheduler.resumeQueue(write.queue);
+        });
+  }
+
+  private void endAttempt(LongWrite write) {
+    if (write.holdsLock()) {
+      queuesAwaitingLock.forEach(scheduler::resumeQueue);
+      queuesAwaitingLock.clear();
+    }
+    if (write.fork != null) {
+      forks.closeFork(write.fork);
+      write.fork = null;
+    }
+  }
+}

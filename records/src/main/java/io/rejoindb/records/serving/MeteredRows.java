@@ -1,0 +1,87 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.records.store.ForwardingCursor;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.records.store.SnapshotPin;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the work of requests, and aborts one that exceeds its limit. Work is counted in bytes
+ * instead of time, so that it is the same in every run. A MiB takes one to three milliseconds.
+ */
+final class MeteredRows implements RowReader {
+  static final long NO_LIMIT = Long.MAX_VALUE / 2;
+
+  private static final int LOOKUP_WORK_BYTES = 512;
+  private static final int CURSOR_WORK_BYTES = 2048;
+
+  private final RowReader rows;
+  private final BooleanSupplier isCancelled;
+  private long workBytes;
+  private long maxWorkBytes = NO_LIMIT;
+
+  MeteredRows(RowReader rows) {
+    this(rows, () -> false);
+  }
+
+  /** Once {@code isCancelled} is true, any work exceeds the limit. */
+  MeteredRows(RowReader rows, BooleanSupplier isCancelled) {
+    this.rows = rows;
+    this.isCancelled = isCancelled;
+  }
+
+  long getWorkBytes() {
+    return workBytes;
+  }
+
+  /** Makes reads throw a {@link WorkLimitException} after {@code byteCount} more work. */
+  MeteredRows limitWork(long byteCount) {
+    maxWorkBytes = workBytes + byteCount;
+    return this;
+  }
+
+  @Override
+  public void countWork(long byteCount) {
+    if (byteCount > maxWorkBytes - workBytes || isCancelled.getAsBoolean()) {
+      throw new WorkLimitException();
+    }
+    workBytes += byteCount;
+  }
+
+  @Override
+  public byte @Nullable [] getValue(RowKey key) {
+    byte[] value = rows.getValue(key);
+    countWork(LOOKUP_WORK_BYTES + (value == null ? 0L : value.length));
+    return value;
+  }
+
+  @Override
+  public RowCursor openCursor(RowRange range, ScanOrder order) {
+    countWork(CURSOR_WORK_BYTES);
+    return new ForwardingCursor(rows.openCursor(range, order)) {
+      @Override
+      public boolean advance() {
+        countWork(LOOKUP_WORK_BYTES);
+        return super.advance();
+      }
+
+      @Override
+      public byte[] getValue() {
+        byte[] value = super.getValue();
+        countWork(value.length);
+        return value;
+      }
+    };
+  }
+
+  @Override
+  public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    return rows.pinRows(ranges, pin);
+  }
+}

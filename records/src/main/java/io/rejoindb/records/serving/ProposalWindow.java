@@ -1,0 +1,149 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.RowOverlay;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes the executor's entries, bounds those in flight, and frees their changes once applied.
+ */
+final class ProposalWindow {
+  /** While this many entries await their commit, requests accumulate into a larger one. */
+  private static final int MAX_UNCOMMITTED_COUNT = 16;
+
+  private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+  /** The most applied changes that the overlay keeps for the sake of slow fetches. */
+  private static final long MAX_RETAINED_BYTES = 8 << 20;
+
+  private final SessionContext context;
+  private final RowOverlay overlay;
+  private final Runnable onProgress;
+  private final Runnable onRejected;
+  private final ArrayDeque<Proposal> unappliedProposals = new ArrayDeque<>();
+  private int uncommittedCount;
+  private long unappliedBytes;
+  private long appliedCount;
+  private long releasedCount;
+  private boolean isWaitingForApply;
+
+  /**
+   * Creates an empty window.
+   *
+   * @param onProgress runs on the loop after a commit, and after an apply that was asked for
+   * @param onRejected runs on the core's thread if an entry may not have committed
+   */
+  ProposalWindow(
+      SessionContext context, RowOverlay overlay, Runnable onProgress, Runnable onRejected) {
+    this.context = context;
+    this.overlay = overlay;
+    this.onProgress = onProgress;
+    this.onRejected = onRejected;
+  }
+
+  boolean hasCapacity() {
+    return uncommittedCount < MAX_UNCOMMITTED_COUNT && unappliedBytes < MAX_UNAPPLIED_BYTES;
+  }
+
+  /** Returns how many entries of the session are known to be applied. */
+  long getAppliedCount() {
+    return appliedCount;
+  }
+
+  /** Returns whether the overlay has every change after the first {@code entryCount} entries. */
+  boolean hasChangesAfter(long entryCount) {
+    return releasedCount <= entryCount;
+  }
+
+  /** Seals the open entry of {@code keyspace} and proposes it, unless nothing needs it. */
+  void proposeEntry(Proposal proposal, KeyspaceWriter keyspace) {
+    if (!proposal.isRequired && overlay.getOpenBytes() == 0) {
+      proposal.runApplyActions();
+      return;
+    }
+    long startBytes = overlay.getSealedBytes();
+    byte[] payload = keyspace.sealEntry();
+    proposal.sizeBytes = overlay.getSealedBytes() - startBytes;
+    unappliedBytes += proposal.sizeBytes;
+    uncommittedCount++;
+    unappliedProposals.add(proposal);
+    context.port().propose(context.session(), payload, new Callback(proposal));
+  }
+
+  /** Runs the actions of the entries that the store has applied since the last call. */
+  void collectAppliedEntries() {
+    LogIndex appliedIndex = context.store().getAppliedIndex();
+    for (LogIndex index; (index = findOldestIndex()) != null && appliedIndex.isAtLeast(index); ) {
+      Proposal proposal = unappliedProposals.remove();
+      unappliedBytes -= proposal.sizeBytes;
+      appliedCount++;
+      proposal.runApplyActions();
+    }
+  }
+
+  /**
+   * Frees applied changes; those after the first {@code entryCount} entries only if they are many.
+   */
+  void releaseChanges(long entryCount) {
+    while (releasedCount < appliedCount
+        && (releasedCount < entryCount
+            || overlay.getSealedBytes() - unappliedBytes > MAX_RETAINED_BYTES)) {
+      overlay.releaseOldestEntry();
+      releasedCount++;
+    }
+  }
+
+  /** Asks to be told when the oldest entry is applied. Otherwise an apply wakes no thread. */
+  void subscribeToNextApply() {
+    LogIndex index = findOldestIndex();
+    if (index != null && !isWaitingForApply) {
+      isWaitingForApply = true;
+      context.applySignal().subscribe(index, () -> context.writerLoop().execute(this::onApplied));
+    }
+  }
+
+  private void onApplied() {
+    isWaitingForApply = false;
+    onProgress.run();
+  }
+
+  private @Nullable LogIndex findOldestIndex() {
+    return unappliedProposals.isEmpty() ? null : unappliedProposals.element().committedIndex;
+  }
+
+  private final class Callback implements ProposalCallback {
+    private final Proposal proposal;
+
+    Callback(Proposal proposal) {
+      this.proposal = proposal;
+    }
+
+    @Override
+    public void onCommitted(LogPosition position) {
+      proposal.reportResult(WriteResult.COMMITTED);
+      context
+          .writerLoop()
+          .execute(() -> {
+            proposal.committedIndex = position.index();
+            uncommittedCount--;
+            onProgress.run();
+          });
+    }
+
+    @Override
+    public void onNotApplied() {
+      onRejected.run();
+      proposal.reportResult(WriteResult.NOT_LEADER);
+    }
+
+    @Override
+    public void onOutcomeUnknown() {
+      onRejected.run();
+      proposal.reportResult(WriteResult.UNKNOWN);
+    }
+  }
+}

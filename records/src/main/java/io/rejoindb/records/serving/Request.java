@@ -1,0 +1,387 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.MemoryShortageException;
+import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RequestDecoder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command or transaction of a connection, and its result. Only the connection's thread calls
+ * the public methods.
+ */
+public final class Request {
+  /** The slot of a request that has no key. */
+  public static final int NO_SLOT = -1;
+
+  private static final byte[][] NO_ARGUMENTS = {};
+  private static final Command RELEASED_COMMAND = Command.createInternal(_ -> Reply.NULL);
+  private static final int REQUEST_OVERHEAD_BYTES = 128;
+
+  /** How a request ended. */
+  public enum Outcome {
+    /** {@link #getReply} is the answer. It may be a NOTAPPLIED or UNKNOWNOUTCOME error. */
+    REPLIED,
+    /** Not applied, because this replica does not serve. The request may be submitted again. */
+    NOT_LEADER,
+    /**
+     * Not applied, because its reply or that of an earlier request lacked memory. See {@link
+     * #reserveReplyMemory}.
+     */
+    DEFERRED
+  }
+
+  private final int slot;
+  private final long sizeBytes;
+  private final boolean isWrite;
+
+  // Dropped on release, because a batch refers to its requests until all of them are done.
+  private Command command;
+  private byte[][] arguments;
+  private List<byte[]> largeValues;
+  private @Nullable WatchSet watchSet;
+
+  private boolean isLoopTask;
+
+  private @Nullable RequestSequence sequence;
+  private long number;
+
+  // Written by the thread that executes the request, before it hands the request back.
+  private @Nullable Reply reply;
+  private @Nullable ReplyResources resources;
+  private long missingReplyBytes;
+
+  private @Nullable Outcome outcome;
+  private boolean isInFlight;
+
+  /** Is set if the request was released while in flight, and is then released on completion. */
+  private volatile @Nullable Reservation abandonedReservation;
+
+  private Request(
+      Command command, byte[][] arguments, int slot, long sizeBytes, List<byte[]> largeValues) {
+    this.command = command;
+    this.arguments = arguments;
+    this.slot = slot;
+    this.sizeBytes = sizeBytes;
+    this.largeValues = largeValues;
+    isWrite = command.isWrite();
+  }
+
+  /**
+   * Creates the request for a command.
+   *
+   * @param arguments the command's name and arguments, which {@link Command#validate} has accepted
+   * @param slot the slot of all its keys, or {@link #NO_SLOT}
+   */
+  public static Request of(Command command, byte[][] arguments, int slot) {
+    long sizeBytes = computeSize(arguments);
+    List<byte[]> largeValues =
+        ChunkedValue.isLarge(sizeBytes) ? command.listLargeValues(arguments) : List.of();
+    return new Request(command, arguments, slot, sizeBytes, largeValues);
+  }
+
+  /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
+  public static Request watch(WatchSet watchSet, byte[][] arguments, int slot) {
+    Command command =
+        Command.createInternal(keyspace -> {
+          for (int index = 1; index < arguments.length; index++) {
+            watchSet.addKey(keyspace, arguments[index]);
+          }
+          return Reply.OK;
+        });
+    return of(command, arguments, slot);
+  }
+
+  /**
+   * Creates the request for {@code EXEC}. It replies an array with the reply of each of {@code
+   * queued}, or the null array if a key of {@code watchSet} has changed.
+   */
+  public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
+    int slot = queued.isEmpty() ? NO_SLOT : queued.getFirst().slot;
+    long sizeBytes = REQUEST_OVERHEAD_BYTES;
+    List<byte[]> largeValues = new ArrayList<>();
+    for (Request request : queued) {
+      largeValues.addAll(request.largeValues);
+      slot = request.slot == slot ? slot : NO_SLOT;
+      sizeBytes += request.sizeBytes;
+    }
+    Command command =
+        Command.createInternal(keyspace ->
+            watchSet != null && watchSet.hasChanged(keyspace)
+                ? Reply.NULL_ARRAY
+                : Reply.array(queued.stream().map(each -> each.run(keyspace)).toList()));
+    Request request = new Request(command, NO_ARGUMENTS, slot, sizeBytes, largeValues);
+    request.watchSet = watchSet;
+    return request;
+  }
+
+  /**
+   * Creates a request that runs {@code task} on the executor's loop, and again after a cache miss.
+   */
+  static Request createLoopTask(Runnable task) {
+    Command command =
+        Command.createInternal(_ -> {
+          task.run();
+          return Reply.OK;
+        });
+    Request request = of(command, NO_ARGUMENTS, NO_SLOT);
+    request.isLoopTask = true;
+    return request;
+  }
+
+  /** Creates a request that looks {@code key} up, which deletes its record if that has expired. */
+  static Request createLookup(byte[] key) {
+    return of(
+        Command.createInternal(keyspace -> Reply.integer(keyspace.getVersion(key))),
+        NO_ARGUMENTS,
+        HashSlots.computeSlot(key));
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  /** Returns whether the request needs a log entry. That includes WATCH and EXEC. */
+  public boolean isWrite() {
+    return isWrite;
+  }
+
+  /** Returns roughly the memory that the request takes. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public boolean isDone() {
+    return outcome != null;
+  }
+
+  /** Returns the outcome of a request that is done. */
+  public Outcome getOutcome() {
+    return requireNonNull(outcome, "the request is not done");
+  }
+
+  /** Returns the reply of a request whose outcome is {@link Outcome#REPLIED}. */
+  public Reply getReply() {
+    return requireNonNull(outcome == Outcome.REPLIED ? reply : null, "the request has no reply");
+  }
+
+  /** Returns whether the reply must be encoded through {@link RequestService#encodeSlice}. */
+  public boolean hasStreamedReply() {
+    return isDone() && findPin() != null;
+  }
+
+  /**
+   * Refuses a write that is not in flight if it is behind a refusal, and returns whether it did.
+   */
+  public boolean refuseIfBehindRefusal() {
+    Reply error = findEarlierRefusal();
+    if (error != null) {
+      completeWithError(error);
+    }
+    return error != null;
+  }
+
+  /**
+   * Returns whether the request must not be submitted before {@link #reserveReplyMemory} succeeds.
+   */
+  public boolean needsReplyMemory() {
+    return missingReplyBytes > 0;
+  }
+
+  /** Calls {@link Reservation#resizeOrWait} for the reply, which must be its connection's next. */
+  public boolean reserveReplyMemory(Runnable onAvailable) {
+    boolean isReserved =
+        requireNonNull(resources).getReservation().resizeOrWait(missingReplyBytes, onAvailable);
+    missingReplyBytes = isReserved ? 0 : missingReplyBytes;
+    return isReserved;
+  }
+
+  /**
+   * Frees the reply, the arguments and their {@code reservation}, once no other thread uses them.
+   */
+  public void release(Reservation reservation) {
+    if (isInFlight) {
+      abandonedReservation = reservation;
+      return;
+    }
+    discardReply();
+    command = RELEASED_COMMAND;
+    arguments = NO_ARGUMENTS;
+    largeValues = List.of();
+    watchSet = null;
+    reservation.release();
+  }
+
+  void attach(RequestSequence owner, long sequenceNumber, ReplyResources replyResources) {
+    sequence = owner;
+    number = sequenceNumber;
+    resources = replyResources;
+  }
+
+  @Nullable SnapshotPin findPin() {
+    return resources == null ? null : resources.findPin();
+  }
+
+  /**
+   * Returns an action that reads what the request would. It is valid even after {@link #release}.
+   */
+  Consumer<KeyspaceWriter> createDryRun() {
+    Command dryCommand = isLoopTask ? RELEASED_COMMAND : command;
+    byte[][] dryArguments = arguments;
+    return keyspace -> {
+      keyspace.beginRequest(null);
+      runCommand(dryCommand, dryArguments, keyspace);
+    };
+  }
+
+  /** Returns the slots whose records the request may read or change. */
+  BitSet listSlots() {
+    BitSet slots = watchSet == null ? new BitSet() : watchSet.listSlots();
+    if (slot == NO_SLOT) {
+      slots.set(0, HashSlots.SLOT_COUNT);
+    } else {
+      slots.set(slot);
+    }
+    return slots;
+  }
+
+  /** Returns the arguments to stage before the request is executed. */
+  List<byte[]> getLargeValues() {
+    return largeValues;
+  }
+
+  boolean isLoopTask() {
+    return isLoopTask;
+  }
+
+  /**
+   * Computes the reply, which stays hidden until {@link #complete}, or else defers the request. A
+   * request that throws or is deferred may be executed again.
+   */
+  void execute(KeyspaceReader keyspace) {
+    reply = findEarlierRefusal();
+    keyspace.beginRequest(resources);
+    if (sequence == null || resources == null) {
+      reply = run(keyspace);
+    } else if (reply != null) {
+      resources.release();
+    } else if (sequence.isBehindDeferral(number) || (!isWrite && abandonedReservation != null)) {
+      discardReply();
+    } else {
+      executeWithinBudget(keyspace, sequence, resources);
+    }
+  }
+
+  private void executeWithinBudget(
+      KeyspaceReader keyspace, RequestSequence owner, ReplyResources replyResources) {
+    replyResources.reset();
+    try {
+      reply = run(keyspace);
+      replyResources.finishReply(reply);
+      if (RequestSequence.isNotApplied(reply)) {
+        markRefused(reply);
+      }
+    } catch (MemoryShortageException shortage) {
+      if (keyspace instanceof KeyspaceWriter writer) {
+        writer.rollBackRequest();
+      }
+      discardReply();
+      missingReplyBytes = shortage.getRetryBytes();
+      owner.markDeferred(number);
+    }
+  }
+
+  /** Takes the place of {@link #execute}, with {@code error} as the reply. */
+  void refuseExecution(Reply error) {
+    markRefused(error);
+    discardReply();
+    reply = error;
+  }
+
+  /** Returns whether the last {@link #execute} computed no reply. */
+  boolean isDeferred() {
+    return reply == null;
+  }
+
+  /**
+   * Stops the later writes of the connection. The thread that refuses a request calls it at once.
+   */
+  void markRefused(Reply error) {
+    if (isWrite && sequence != null) {
+      sequence.markRefused(number, error);
+    }
+  }
+
+  /** Ends the request's flight. A deferred request turns {@code REPLIED} into {@code DEFERRED}. */
+  void complete(Outcome result) {
+    outcome = result == Outcome.REPLIED && isDeferred() ? Outcome.DEFERRED : result;
+    isInFlight = false;
+    Reservation reservation = abandonedReservation;
+    if (reservation != null) {
+      release(reservation);
+    } else if (outcome != Outcome.REPLIED) {
+      discardReply();
+    }
+  }
+
+  /**
+   * Answers with {@code error}, which for a write also stops the later writes of its connection.
+   */
+  public void completeWithError(Reply error) {
+    refuseExecution(error);
+    complete(Outcome.REPLIED);
+  }
+
+  /** Starts the request's flight. */
+  void reset() {
+    reply = null;
+    outcome = null;
+    isInFlight = true;
+  }
+
+  private @Nullable Reply findEarlierRefusal() {
+    return isWrite && sequence != null ? sequence.findRefusal(number) : null;
+  }
+
+  private void discardReply() {
+    reply = null;
+    if (resources != null) {
+      resources.release();
+    }
+  }
+
+  private Reply run(KeyspaceReader keyspace) {
+    return runCommand(command, arguments, keyspace);
+  }
+
+  private static Reply runCommand(Command command, byte[][] arguments, KeyspaceReader keyspace) {
+    try {
+      return command.execute(keyspace, arguments);
+    } catch (CommandException failure) {
+      return failure.toReply();
+    }
+  }
+
+  /** Returns roughly the memory that a request with {@code arguments} takes. */
+  public static long computeSize(byte[][] arguments) {
+    long size = REQUEST_OVERHEAD_BYTES;
+    for (byte[] argument : arguments) {
+      size += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
+    }
+    return size;
+  }
+}

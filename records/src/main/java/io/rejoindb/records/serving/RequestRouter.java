@@ -1,0 +1,314 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes one connection's requests for this replica's group. It executes them while this process
+ * leads, redirects them when another leader serves, and holds them in between.
+ *
+ * <p>A request that the record service gives back was not applied, and is held again. Requests
+ * never change order. A router belongs to one event loop; a connection that moves gets a new one.
+ */
+public final class RequestRouter<E extends RequestRouter.Exchange>
+    implements RecordPipeline.Listener {
+  private static final long RESUBMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final Reply SHUTDOWN_ERROR =
+      Reply.error("NOTAPPLIED this replica is shutting down");
+  private static final Reply SHUTDOWN_UNKNOWN_ERROR =
+      Reply.error("UNKNOWNOUTCOME this replica shut down before the write committed");
+
+  /** A request, and the place of its reply in the connection's output. */
+  public interface Exchange {
+    Request getRequest();
+
+    /** Answers with {@code reply}, whatever becomes of the request. */
+    void setReply(Reply reply);
+  }
+
+  /** What a router needs from its connection. */
+  public interface Connection<E> extends RecordPipeline.Listener {
+    /**
+     * Returns whether a deferred request now has its memory. If not, progress follows when it may.
+     */
+    boolean reserveReplyMemory(E exchange);
+  }
+
+  private final RequestService service;
+  private final TaskLoop loop;
+  private final LeaderLocator locator;
+  private final RequestSequence sequence;
+  private final SessionCheck sessionCheck;
+  private final Connection<E> connection;
+  private final RecordPipeline pipeline;
+
+  // In the order of arrival: rejected, then submitted, then held.
+  private final ArrayDeque<E> rejected = new ArrayDeque<>(0);
+  private final ArrayDeque<E> submitted = new ArrayDeque<>(4);
+  private final ArrayDeque<E> held = new ArrayDeque<>(0);
+
+  private @Nullable IntFunction<Reply> refusal;
+  private TaskLoop.@Nullable ScheduledTask holdTimer;
+  private boolean isHoldOver;
+  private boolean isSubmissionPaused;
+  private boolean isClosed;
+
+  public RequestRouter(
+      RequestService service,
+      TaskLoop loop,
+      LeaderLocator locator,
+      RequestSequence sequence,
+      SessionCheck sessionCheck,
+      Connection<E> connection) {
+    this.service = service;
+    this.loop = loop;
+    this.locator = locator;
+    this.sequence = sequence;
+    this.sessionCheck = sessionCheck;
+    this.connection = connection;
+    pipeline = new RecordPipeline(service, loop, this);
+  }
+
+  /** Adds {@code exchange}, whose request is the latest of the connection's sequence. */
+  public void addExchange(E exchange) {
+    if (exchange.getRequest().refuseIfBehindRefusal()) {
+      return;
+    }
+    if (held.isEmpty() && canSubmit()) {
+      submit(exchange);
+    } else {
+      held.add(exchange);
+    }
+  }
+
+  /** Submits or answers the held requests if that has become possible. */
+  public void routeHeldRequests() {
+    collectFinishedRequests();
+    if (held.isEmpty()) {
+      if (submitted.isEmpty()) {
+        cancelHoldTimer();
+      }
+      return;
+    }
+    ServingSession session = service.findSession();
+    if (session != null) {
+      sessionCheck.acceptIfReached(session);
+    }
+    if (canSubmit()) {
+      submitHeldRequests();
+      return;
+    }
+    // Requests in flight may yet come back. They go first, and so do their redirections.
+    if (refusal == null && submitted.isEmpty()) {
+      refusal = findRefusal();
+    }
+    if (refusal != null) {
+      refuseAll(held, refusal);
+      cancelHoldTimer();
+    } else {
+      startHolding();
+    }
+  }
+
+  /** Hands the submitted requests to the record service as one batch, and resumes paused reads. */
+  public void flush() {
+    pipeline.flush();
+  }
+
+  /**
+   * Lets later requests be executed again after a refusal. Until then they get the same refusal, so
+   * that none overtakes a request that the client must send again.
+   */
+  public void endRefusal() {
+    refusal = null;
+  }
+
+  public boolean hasHeldRequests() {
+    return !held.isEmpty();
+  }
+
+  /** Returns whether no request is unfinished and no callback is due. */
+  public boolean isIdle() {
+    return submitted.isEmpty() && held.isEmpty() && !isSubmissionPaused;
+  }
+
+  /** Answers every unfinished request with an error, and ignores the record service from now on. */
+  public void close() {
+    isClosed = true;
+    cancelHoldTimer();
+    for (E exchange : submitted) {
+      Request request = exchange.getRequest();
+      if (!request.isDone() || request.getOutcome() != Request.Outcome.REPLIED) {
+        exchange.setReply(
+            request.isWrite() && !request.isDone() ? SHUTDOWN_UNKNOWN_ERROR : SHUTDOWN_ERROR);
+      }
+    }
+    submitted.clear();
+    refuseAll(rejected, _ -> SHUTDOWN_ERROR);
+    refuseAll(held, _ -> SHUTDOWN_ERROR);
+    // Paused reads must complete, to release their memory.
+    pipeline.flush();
+  }
+
+  @Override
+  public void onProgress() {
+    if (!isClosed) {
+      connection.onProgress();
+    }
+  }
+
+  @Override
+  public boolean canAcceptReplies() {
+    return isClosed || connection.canAcceptReplies();
+  }
+
+  private boolean canSubmit() {
+    return refusal == null
+        && rejected.isEmpty()
+        && !isSubmissionPaused
+        && sessionCheck.hasPassed()
+        && service.findSession() != null;
+  }
+
+  private void submitHeldRequests() {
+    for (E next; (next = held.peek()) != null; held.remove()) {
+      Request request = next.getRequest();
+      if (request.refuseIfBehindRefusal()) {
+        continue;
+      }
+      if (request.needsReplyMemory() && !connection.reserveReplyMemory(next)) {
+        cancelHoldTimer();
+        return;
+      }
+      submit(next);
+    }
+  }
+
+  private void submit(E exchange) {
+    if (submitted.isEmpty()) {
+      sequence.endDeferral();
+    }
+    submitted.add(exchange);
+    pipeline.submit(exchange.getRequest());
+  }
+
+  private void collectFinishedRequests() {
+    while (!submitted.isEmpty() && submitted.element().getRequest().isDone()) {
+      E exchange = submitted.remove();
+      if (exchange.getRequest().getOutcome() != Request.Outcome.REPLIED) {
+        rejected.add(exchange);
+      } else if (held.isEmpty() && rejected.isEmpty()) {
+        cancelHoldTimer();
+      }
+    }
+    if (submitted.isEmpty() && !rejected.isEmpty()) {
+      boolean isDeferral = rejected.getLast().getRequest().getOutcome() == Request.Outcome.DEFERRED;
+      while (!rejected.isEmpty()) {
+        held.addFirst(rejected.removeLast());
+      }
+
+      if (!isDeferral) {
+        isSubmissionPaused = true;
+        scheduleResubmission();
+      }
+    }
+  }
+
+  /** A rejection can precede the news that the session has ended; submitting at once would spin. */
+  private void scheduleResubmission() {
+    loop.scheduleTask(RESUBMIT_DELAY_NANOS, this::resumeSubmission);
+  }
+
+  private void resumeSubmission() {
+    isSubmissionPaused = false;
+    onProgress();
+  }
+
+  /** Returns the final answer to held requests by their slot, or null if they should wait. */
+  private @Nullable IntFunction<Reply> findRefusal() {
+    Reply sessionError = sessionCheck.findError();
+    if (sessionError != null) {
+      return _ -> sessionError;
+    }
+    IntFunction<Reply> redirection = locator.findRedirection();
+    if (redirection != null || !isHoldOver) {
+      return redirection;
+    }
+    Reply error = locator.createNoLeaderError();
+    return _ -> error;
+  }
+
+  private void startHolding() {
+    ServingSession session = service.findSession();
+    ClientWatermark watermark = sessionCheck.findUnverifiedWatermark();
+    if (session != null && watermark != null && !isSubmissionPaused) {
+      isSubmissionPaused = true;
+      service.getPort().confirmRead(session, new WatermarkCheck(session, watermark));
+    }
+    if (holdTimer == null) {
+      if (session == null) {
+        locator.onHoldStarted();
+      }
+      Runnable endHold =
+          () -> {
+            isHoldOver = true;
+            onProgress();
+          };
+      holdTimer = loop.scheduleTask(locator.getHoldTimeout().toNanos(), endHold);
+    }
+  }
+
+  private void cancelHoldTimer() {
+    if (holdTimer != null) {
+      holdTimer.cancel();
+      holdTimer = null;
+      isHoldOver = false;
+    }
+  }
+
+  private void refuseAll(ArrayDeque<E> exchanges, IntFunction<Reply> replyForSlot) {
+    while (!exchanges.isEmpty()) {
+      E exchange = exchanges.remove();
+      Request request = exchange.getRequest();
+      if (request.refuseIfBehindRefusal()) {
+        continue;
+      }
+      Reply error = replyForSlot.apply(request.getSlot());
+      if (RequestSequence.isNotApplied(error)) {
+        request.completeWithError(error);
+      } else {
+        exchange.setReply(error);
+      }
+    }
+  }
+
+  /** Compares the client's watermark with the commit index. A running process never goes back. */
+  private final class WatermarkCheck implements ReadCallback {
+    private final ServingSession session;
+    private final ClientWatermark watermark;
+
+    WatermarkCheck(ServingSession session, ClientWatermark watermark) {
+      this.session = session;
+      this.watermark = watermark;
+    }
+
+    @Override
+    public void onConfirmed(LogIndex readIndex) {
+      loop.execute(() -> {
+        sessionCheck.verifyWatermark(watermark, session.history(), readIndex);
+        resumeSubmission();
+      });
+    }
+
+    @Override
+    public void onRejected() {
+      scheduleResubmission();
+    }
+  }
+}

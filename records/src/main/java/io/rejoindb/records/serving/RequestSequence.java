@@ -1,0 +1,89 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.memory.MemoryAccount;
+import io.rejoindb.resp.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the requests of one connection, so that none takes effect ahead of an earlier one that
+ * was refused or deferred. Any thread may mark a request; the rest is for the connection's thread.
+ */
+public final class RequestSequence {
+  private static final long NONE = Long.MAX_VALUE;
+  private static final Reply EARLIER_WRITE_ERROR =
+      Reply.error("NOTAPPLIED an earlier write of this pipeline was not confirmed");
+
+  private final MemoryAccount replyAccount;
+  private long lastNumber;
+  private volatile boolean hasIndependentWrites;
+  private volatile Reply laterWriteError = EARLIER_WRITE_ERROR;
+  private volatile long firstRefusedNumber = NONE;
+  private volatile long firstDeferredNumber = NONE;
+
+  /** The last request that an ended refusal covers. Those before that refusal are all done. */
+  private volatile long lastCoveredNumber;
+
+  /** The replies of the requests are reserved from {@code replyAccount}. */
+  public RequestSequence(MemoryAccount replyAccount) {
+    this.replyAccount = replyAccount;
+  }
+
+  /** Sets whether the client has declared that a refused write need not stop the later ones. */
+  public void setIndependentWrites(boolean areIndependent) {
+    hasIndependentWrites = areIndependent;
+  }
+
+  /** Appends {@code request}, once, before it is first submitted. Returns its number. */
+  public long addRequest(Request request) {
+    request.attach(this, ++lastNumber, new ReplyResources(replyAccount.createReservation()));
+    return lastNumber;
+  }
+
+  /** Appends a command that got {@code error} before it became a request. Returns its number. */
+  public long addRefusal(Reply error) {
+    markRefused(++lastNumber, error);
+    return lastNumber;
+  }
+
+  /** Returns whether {@code number} is at or behind a refusal that has not ended. */
+  public boolean isInOpenRefusal(long number) {
+    return number >= firstRefusedNumber;
+  }
+
+  /** Accepts writes that are added from now on. All requests before the refusal must be done. */
+  public synchronized void endRefusal() {
+    lastCoveredNumber = lastNumber;
+    firstRefusedNumber = NONE;
+  }
+
+  /** Lets the deferred requests be executed. No request may be in flight. */
+  public void endDeferral() {
+    firstDeferredNumber = NONE;
+  }
+
+  synchronized void markRefused(long number, Reply error) {
+    if (!hasIndependentWrites && number > lastCoveredNumber && number < firstRefusedNumber) {
+      laterWriteError = isNotApplied(error) ? error : EARLIER_WRITE_ERROR;
+      firstRefusedNumber = number;
+    }
+  }
+
+  synchronized void markDeferred(long number) {
+    firstDeferredNumber = Math.min(firstDeferredNumber, number);
+  }
+
+  /** Returns the error for the write with {@code number}, or null if it is behind no refusal. */
+  @Nullable Reply findRefusal(long number) {
+    // Read in the reverse order of the writes in endRefusal.
+    return number > firstRefusedNumber || number <= lastCoveredNumber ? laterWriteError : null;
+  }
+
+  boolean isBehindDeferral(long number) {
+    return number > firstDeferredNumber;
+  }
+
+  public static boolean isNotApplied(Reply reply) {
+    return reply instanceof Reply.SimpleError error && error.code().equals("NOTAPPLIED");
+  }
+}

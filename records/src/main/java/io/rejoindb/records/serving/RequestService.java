@@ -1,0 +1,140 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.RowStore;
+import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.records.store.StoreException;
+import io.rejoindb.records.store.StoreLease;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request path of one replica. Between {@link #startServing} and {@link #stopServing} it
+ * executes the requests of {@link RequestRouter}s. Any thread may call it. If one thread runs all
+ * its loops and workers, it is deterministic.
+ */
+public final class RequestService {
+  private final ServingOptions options;
+  private final ServingPort port;
+  private final TaskLoop writerLoop;
+  private final Workers workers;
+  private final Consumer<Throwable> failureHandler;
+  private volatile @Nullable ActiveSession activeSession;
+
+  /**
+   * Creates a service that does not serve yet.
+   *
+   * @param writerLoop runs the write executor
+   * @param failureHandler is told, on any thread, that a request could not be executed. The session
+   *     has ended by then.
+   */
+  public RequestService(
+      ServingOptions options,
+      ServingPort port,
+      TaskLoop writerLoop,
+      Workers workers,
+      Consumer<Throwable> failureHandler) {
+    this.options = options;
+    this.port = port;
+    this.writerLoop = writerLoop;
+    this.workers = workers;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Starts to execute requests under {@code session}. */
+  public synchronized void startServing(ServingSession session, RowStore store) {
+    stopServing();
+    store.setCacheEnabled(true);
+    ApplySignal applySignal = new ApplySignal(store);
+    Consumer<Throwable> onFailure =
+        failure -> {
+          // Work that outlives its session may find the next leader's rows under its own changes.
+          if (!applySignal.isClosed()
+              || failure instanceof StoreException
+              || failure instanceof Error) {
+            reportFailure(failure);
+          }
+        };
+    ActiveSession started =
+        new ActiveSession(
+            new SessionContext(
+                session, options, port, store, applySignal, writerLoop, workers, onFailure));
+    activeSession = started;
+    started.executor.start();
+  }
+
+  /** Ends the serving session, if there is one. Does not wait. */
+  public synchronized void stopServing() {
+    ActiveSession ended = activeSession;
+    if (ended != null) {
+      activeSession = null;
+      ended.executor.stop();
+      ended.context.applySignal().close();
+      ended.context.store().setCacheEnabled(false);
+    }
+  }
+
+  /** Must be called whenever the store's applied index has advanced. */
+  public void onApplied() {
+    ActiveSession current = activeSession;
+    if (current != null) {
+      current.context.applySignal().notifySubscribers();
+    }
+  }
+
+  public @Nullable ServingSession findSession() {
+    ActiveSession current = activeSession;
+    return current == null ? null : current.context.session();
+  }
+
+  /** Makes the next entry change the group's format and settings, if this replica serves. */
+  public void requestGroupState(GroupState state) {
+    ActiveSession current = activeSession;
+    if (current != null) {
+      current.executor.requestGroupState(state);
+    }
+  }
+
+  /**
+   * Runs {@code encoding}, which reads a slice of the streamed reply of {@code request}, on a
+   * worker. The result is false if the reply cannot be continued, because the store has closed or
+   * failed. The request must not be released before that result.
+   */
+  public CompletableFuture<Boolean> encodeSlice(Request request, Runnable encoding) {
+    SnapshotPin pin = requireNonNull(request.findPin(), "the reply is not streamed");
+    return CompletableFuture.supplyAsync(
+        () -> tryEncodeSlice(pin, encoding),
+        task -> workers.executeTask(Workers.Pool.REPLY_SLICES, task));
+  }
+
+  ServingPort getPort() {
+    return port;
+  }
+
+  @Nullable ActiveSession getActiveSession() {
+    return activeSession;
+  }
+
+  /** Ends the session, and passes {@code failure} to the failure handler. */
+  public void reportFailure(Throwable failure) {
+    stopServing();
+    failureHandler.accept(
+        failure instanceof StoreException wrapper ? requireNonNull(wrapper.getCause()) : failure);
+  }
+
+  private boolean tryEncodeSlice(SnapshotPin pin, Runnable encoding) {
+    try (StoreLease lease = pin.tryLease()) {
+      if (lease != null) {
+        encoding.run();
+      }
+      return lease != null;
+    } catch (RuntimeException | Error failure) {
+      reportFailure(failure);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.KeyspaceForks;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.RowReader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows from the disk for queues whose first request has missed the cache.
+ *
+ * <p>Workers find the rows by a dry run of the queue's next requests, so one fetch usually serves
+ * many requests and all their dependent reads. A fetched row stays correct for as long as the
+ * overlay has every change since the fetch began.
+ */
+final class RowFetcher {
+  /** With the limits below, this bounds the memory of fetched rows. */
+  private static final int MAX_FETCH_COUNT = 16;
+
+  private static final int MAX_TASKS_PER_FETCH = 8;
+  private static final int REQUESTS_PER_TASK = 16;
+  private static final long FIRST_TASK_WORK_BYTES = 1 << 20;
+  private static final long LATER_TASK_WORK_BYTES = 256 << 10;
+
+  private final SessionContext context;
+  private final KeyspaceForks forks;
+  private final ProposalWindow window;
+  private final WriteScheduler scheduler;
+  private final SequencedMap<WriteQueue, Consumer<RowReader>> waitingReads = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final SequencedMap<WriteQueue, Fetch> fetches = new LinkedHashMap<>();
+
+  /** Includes the fetches that have been ended but whose tasks still run. */
+  private int fetchCount;
+
+  private static final class Fetch {
+    final FetchedRows rows = new FetchedRows();
+    final long appliedEntryCount;
+    int runningTaskCount;
+
+    /** The queue's {@link WriteQueue#removedCount} after the last request of the dry run. */
+    long endRemovedCount;
+
+    Fetch(long appliedEntryCount) {
+      this.appliedEntryCount = appliedEntryCount;
+    }
+  }
+
+  RowFetcher(
+      SessionContext context,
+      KeyspaceForks forks,
+      ProposalWindow window,
+      WriteScheduler scheduler) {
+    this.context = context;
+    this.forks = forks;
+    this.window = window;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the number of entries whose changes no fetch needs in the overlay. */
+  long getReleasableEntryCount() {
+    return fetches.isEmpty()
+        ? Long.MAX_VALUE
+        : fetches.sequencedValues().getFirst().appliedEntryCount;
+  }
+
+  @Nullable FetchedRows findRows(WriteQueue queue) {
+    Fetch fetch = fetches.get(queue);
+    return fetch != null && window.hasChangesAfter(fetch.appliedEntryCount) ? fetch.rows : null;
+  }
+
+  /**
+   * Fetches the rows of the next requests of {@code queue}, and then resumes it. The dry run does
+   * not see unapplied changes and may take another path, so {@code missedRead} is made in any case.
+   */
+  void fetchRows(WriteQueue queue, Consumer<RowReader> missedRead) {
+    if (queue.missCount > 1 && findRows(queue) != null) {
+      startTask(queue, requireNonNull(fetches.get(queue)), FIRST_TASK_WORK_BYTES, missedRead);
+    } else {
+      endFetch(queue);
+      waitingReads.put(queue, missedRead);
+      startWaitingFetches();
+    }
+  }
+
+  /** Drops the rows of {@code queue} once the requests that they were fetched for have run. */
+  void endFetchIfUsed(WriteQueue queue) {
+    Fetch fetch = fetches.get(queue);
+    if (fetch != null && queue.removedCount >= fetch.endRemovedCount) {
+      endFetch(queue);
+    }
+  }
+
+  /** Drops the rows of {@code queue}. If it waits for them, it is not resumed. */
+  void endFetch(WriteQueue queue) {
+    waitingReads.remove(queue);
+    Fetch fetch = fetches.remove(queue);
+    if (fetch != null && fetch.runningTaskCount == 0) {
+      fetchCount--;
+      startWaitingFetches();
+    }
+  }
+
+  private void startWaitingFetches() {
+    while (fetchCount < MAX_FETCH_COUNT && !waitingReads.isEmpty()) {
+      var next = requireNonNull(waitingReads.pollFirstEntry());
+      startFetch(next.getKey(), next.getValue());
+    }
+  }
+
+  private void startFetch(WriteQueue queue, Consumer<RowReader> missedRead) {
+    List<Consumer<KeyspaceWriter>> dryRuns =
+        queue.requests.stream()
+            .limit(MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK)
+            .map(Request::createDryRun)
+            .toList();
+    Fetch fetch = new Fetch(window.getAppliedCount());
+    fetch.endRemovedCount = queue.removedCount + dryRuns.size();
+    fetches.put(queue, fetch);
+    fetchCount++;
+    startTask(queue, fetch, FIRST_TASK_WORK_BYTES, missedRead.andThen(createReads(dryRuns, 0)));
+    for (int start = REQUESTS_PER_TASK; start < dryRuns.size(); start += REQUESTS_PER_TASK) {
+      startTask(queue, fetch, LATER_TASK_WORK_BYTES, createReads(dryRuns, start));
+    }
+  }
+
+  private Consumer<RowReader> createReads(List<Consumer<KeyspaceWriter>> dryRuns, int startIndex) {
+    KeyspaceFork fork = forks.createDryRun();
+    return rows -> {
+      KeyspaceWriter keyspace = fork.openWriter(rows);
+      int endIndex = Math.min(dryRuns.size(), startIndex + REQUESTS_PER_TASK);
+      dryRuns.subList(startIndex, endIndex).forEach(dryRun -> dryRun.accept(keyspace));
+    };
+  }
+
+  private void startTask(
+      WriteQueue queue, Fetch fetch, long maxWorkBytes, Consumer<RowReader> reads) {
+    fetch.runningTaskCount++;
+    Runnable task =
+        () -> {
+          FetchedRows rows = new FetchedRows();
+          // After a failure the session ends, and with it the queue's wait.
+          var _ =
+              context.tryReadSnapshot(snapshot -> {
+                try {
+                  reads.accept(
+                      new MeteredRows(rows.createRecorder(snapshot)).limitWork(maxWorkBytes));
+                } catch (WorkLimitException _) {
+                  // The remaining requests get a fetch of their own, or a fork.
+                }
+              });
+          context.writerLoop().execute(() -> finishTask(queue, fetch, rows));
+        };
+    context.workers().executeTask(Workers.Pool.SHORT_READS, task);
+  }
+
+  private void finishTask(WriteQueue queue, Fetch fetch, FetchedRows rows) {
+    fetch.rows.addAll(rows);
+    if (--fetch.runningTaskCount > 0) {
+      return;
+    }
+    if (fetch.equals(fetches.get(queue))) {
+      scheduler.resumeQueue(queue);
+    } else {
+      fetchCount--;
+      startWaitingFetches();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.resp.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code RJ.SESSION} has asked one connection to check before it executes requests. */
+public final class SessionCheck {
+  private @Nullable ClientWatermark unverifiedWatermark;
+  private @Nullable Reply error;
+
+  /**
+   * Starts over, with a {@code watermark} to verify or an {@code mismatchError}, or with neither.
+   */
+  public void resetCheck(@Nullable ClientWatermark watermark, @Nullable Reply mismatchError) {
+    unverifiedWatermark = watermark;
+    error = mismatchError;
+  }
+
+  /** Returns the answer to every data command once the check has failed, and otherwise null. */
+  public @Nullable Reply findError() {
+    return error;
+  }
+
+  boolean hasPassed() {
+    return unverifiedWatermark == null && error == null;
+  }
+
+  @Nullable ClientWatermark findUnverifiedWatermark() {
+    return unverifiedWatermark;
+  }
+
+  /** Only a failed check needs a quorum: the session's start index is known to be committed. */
+  void acceptIfReached(ServingSession session) {
+    if (unverifiedWatermark != null
+        && unverifiedWatermark.isReachedBy(session.history(), session.startIndex())) {
+      unverifiedWatermark = null;
+    }
+  }
+
+  /** Decides the check of {@code watermark}, unless the client has replaced it. */
+  void verifyWatermark(ClientWatermark watermark, History history, LogIndex confirmedIndex) {
+    if (watermark.equals(unverifiedWatermark)) {
+      resetCheck(null, watermark.findRollbackError(history, confirmedIndex));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowStore;
+import io.rejoindb.records.store.RowView;
+import java.util.function.Consumer;
+
+/** What the parts of one serving session get from their host. Any thread may use it. */
+record SessionContext(
+    ServingSession session,
+    ServingOptions options,
+    ServingPort port,
+    RowStore store,
+    ApplySignal applySignal,
+    TaskLoop writerLoop,
+    Workers workers,
+    Consumer<Throwable> failureHandler) {
+
+  /**
+   * Runs {@code action} on a snapshot, on a worker. Returns false if the store is closed or failed.
+   */
+  boolean tryReadSnapshot(Consumer<RowReader> action) {
+    try (RowView snapshot = store.tryOpenSnapshot()) {
+      if (snapshot != null) {
+        action.accept(snapshot);
+      }
+      return snapshot != null;
+    } catch (RuntimeException | Error failure) {
+      failureHandler.accept(failure);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.CacheMissException;
+
+/**
+ * Gives a queue its turn: executes its requests into the open entry, until it has had its share or
+ * a request has to wait. Such a request is rolled back, and passed to the part that ends its wait.
+ */
+final class TurnRunner {
+  private static final long TURN_WORK_BYTES = 128 << 10;
+
+  /** A request that misses this often is executed on a worker, which may wait for the disk. */
+  private static final int MAX_MISS_COUNT = 4;
+
+  private final KeyspaceWriter keyspace;
+  private final WriterRows rows;
+  private final MeteredRows meter;
+  private final WriteScheduler scheduler;
+  private final RowFetcher fetcher;
+  private final ValueStager stager;
+  private final LongWriteRunner longWrites;
+  private final long maxLoopWorkBytes;
+
+  private enum Step {
+    EXECUTED,
+    FETCHING,
+    SUSPENDED
+  }
+
+  TurnRunner(
+      SessionContext context,
+      WriterState state,
+      WriteScheduler scheduler,
+      RowFetcher fetcher,
+      ValueStager stager) {
+    keyspace = state.keyspace();
+    rows = state.rows();
+    meter = state.meter();
+    this.scheduler = scheduler;
+    this.fetcher = fetcher;
+    this.stager = stager;
+    longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler);
+    maxLoopWorkBytes = context.options().maxLoopWorkBytes();
+  }
+
+  /** With {@code ignoresLocks}, a request on a locked slot runs, and causes a conflict. */
+  void runTurn(WriteQueue queue, Proposal proposal, long nowNanos, boolean ignoresLocks) {
+    long startBytes = meter.getWorkBytes();
+    rows.setFetchedRows(fetcher.findRows(queue));
+    Step step;
+    do {
+      step =
+          !ignoresLocks && longWrites.suspendIfLocked(queue)
+              ? Step.SUSPENDED
+              : attemptRequest(queue, proposal);
+      if (step == Step.EXECUTED) {
+        longWrites.removeRequest(queue);
+        proposal.addRequest(queue, queue.removeFirstRequest());
+        queue.waitStartNanos = nowNanos;
+      }
+    } while (step == Step.EXECUTED
+        && !queue.requests.isEmpty()
+        && meter.getWorkBytes() - startBytes < TURN_WORK_BYTES);
+    rows.setFetchedRows(null);
+
+    long workBytes = meter.getWorkBytes() - startBytes;
+    queue.unappliedWorkBytes += workBytes;
+    proposal.addApplyAction(() -> scheduler.recordAppliedWork(queue, workBytes));
+    if (step == Step.EXECUTED && scheduler.endTurn(queue)) {
+      fetcher.endFetchIfUsed(queue);
+    } else if (step != Step.FETCHING) {
+      fetcher.endFetch(queue);
+    }
+  }
+
+  /** Refuses the requests of {@code queue}, unless the first is being staged or is in a fork. */
+  void refuseUnlessStarted(WriteQueue queue) {
+    if (!stager.isOwner(queue) && !longWrites.isAdmitted(queue)) {
+      refuseQueue(queue, WriteResult.OVERLOADED);
+    }
+  }
+
+  /** Hands the requests of {@code queue} back. If a worker has one, resumes it soon instead. */
+  void refuseAtSessionEnd(WriteQueue queue) {
+    if (!longWrites.cancelWorker(queue)) {
+      refuseQueue(queue, WriteResult.NOT_LEADER);
+    }
+  }
+
+  private void refuseQueue(WriteQueue queue, WriteResult result) {
+    fetcher.endFetch(queue);
+    stager.cancelWait(queue);
+    longWrites.removeRequest(queue);
+    scheduler.refuseQueue(queue, result);
+  }
+
+  private Step attemptRequest(WriteQueue queue, Proposal proposal) {
+    Request request = queue.requests.element();
+    boolean isLong = longWrites.isAdmitted(queue);
+    if (!request.getLargeValues().isEmpty()
+        && keyspace.canWriteChunks()
+        && !isLong
+        && !stager.isOwner(queue)) {
+      stager.addValues(queue, request.getLargeValues());
+      return Step.SUSPENDED;
+    }
+    boolean canMoveToWorker = !isLong && !request.isLoopTask();
+    try {
+      return tryExecute(queue, proposal, isLong, canMoveToWorker) ? Step.EXECUTED : Step.SUSPENDED;
+    } catch (CacheMissException | WorkLimitException abort) {
+      keyspace.rollBackRequest();
+      if (abort instanceof CacheMissException
+          && (++queue.missCount < MAX_MISS_COUNT || !canMoveToWorker)) {
+        fetcher.fetchRows(queue, rows.getMissedRead());
+        return Step.FETCHING;
+      }
+      longWrites.addRequest(queue);
+      return Step.SUSPENDED;
+    }
+  }
+
+  private boolean tryExecute(
+      WriteQueue queue, Proposal proposal, boolean isLong, boolean isLimited) {
+    if (isLong) {
+      keyspace.beginRequest(null);
+      if (!longWrites.advanceRequest(queue, proposal)) {
+        return false;
+      }
+    } else {
+      meter.limitWork(isLimited ? maxLoopWorkBytes : MeteredRows.NO_LIMIT);
+      try {
+        queue.requests.element().execute(keyspace);
+      } finally {
+        meter.limitWork(MeteredRows.NO_LIMIT);
+      }
+    }
+    stager.endStaging(queue);
+    return true;
+  }
+}

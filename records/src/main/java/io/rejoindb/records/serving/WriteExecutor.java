@@ -1,0 +1,188 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowView;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns write requests into log entries during one serving session. Every event leads to a pass on
+ * its loop, which builds at most one entry and never blocks.
+ *
+ * <p>Each request runs against the store and the effects of all earlier ones, committed or not.
+ * That is safe because a reply is released only when its entry commits, and because no entry of a
+ * session is applied unless all earlier ones are.
+ */
+final class WriteExecutor {
+  private static final long CLOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final SessionContext context;
+  private final TaskLoop loop;
+  private final WriteScheduler scheduler = new WriteScheduler(this::requestPass);
+  private final Runnable passTask = this::runPass;
+  private final EarliestTimer timer;
+  private volatile boolean isStopped;
+
+  /** Null until the store has reached the start of the session and its state has been read. */
+  private @Nullable EntryBuilder builder;
+
+  private @Nullable GroupState requestedGroupState;
+  private boolean isPassRequested;
+
+  /** Whether the last pass left work that a commit or an apply may unblock. */
+  private boolean isWaitingForEntries;
+
+  /** No queue is overdue before this time. */
+  private long overdueCheckNanos;
+
+  WriteExecutor(SessionContext context) {
+    this.context = context;
+    loop = context.writerLoop();
+    timer = new EarliestTimer(loop, this::requestPass);
+    overdueCheckNanos = loop.getNanos();
+  }
+
+  // Any thread may call the next four methods.
+
+  void start() {
+    context
+        .applySignal()
+        .subscribe(
+            context.session().startIndex(),
+            () -> context.workers().executeTask(Workers.Pool.SHORT_READS, this::loadState));
+  }
+
+  void submitRequests(WriteQueue queue, List<Request> requests) {
+    loop.execute(() -> scheduler.addRequests(queue, requests, loop.getNanos()));
+  }
+
+  /** Makes the next entry change the group's format and settings. */
+  void requestGroupState(GroupState state) {
+    loop.execute(() -> {
+      requestedGroupState = state;
+      requestPass();
+    });
+  }
+
+  /** Refuses all requests that have not been proposed. Does not wait. */
+  void stop() {
+    isStopped = true;
+    loop.execute(this::requestPass);
+  }
+
+  private void loadState() {
+    Consumer<RowReader> load =
+        snapshot -> {
+          WriterState state = WriterState.load(context, snapshot);
+          loop.execute(() -> startBuilder(state));
+        };
+    if (!isStopped && !context.tryReadSnapshot(load)) {
+      stop();
+    }
+  }
+
+  private void startBuilder(WriterState state) {
+    ProposalWindow window =
+        new ProposalWindow(context, state.overlay(), this::onEntryProgress, this::stop);
+    builder = new EntryBuilder(context, state, scheduler, window);
+    requestPass();
+  }
+
+  private void onEntryProgress() {
+    if (isWaitingForEntries) {
+      requestPass();
+    }
+  }
+
+  private void requestPass() {
+    if (!isPassRequested) {
+      isPassRequested = true;
+      loop.execute(passTask);
+    }
+  }
+
+  private void runPass() {
+    isPassRequested = false;
+    if (isStopped) {
+      timer.cancel();
+      scheduler.listNonEmptyQueues().forEach(this::refuseAtSessionEnd);
+      return;
+    }
+    try {
+      long nowNanos = loop.getNanos();
+      if (builder != null) {
+        advanceLog(builder, nowNanos);
+      }
+      if (scheduler.hasRequests()) {
+        refuseOverdueQueues(nowNanos);
+      }
+    } catch (RuntimeException | Error failure) {
+      context.failureHandler().accept(failure);
+      stop();
+    }
+  }
+
+  private void advanceLog(EntryBuilder entries, long nowNanos) {
+    entries.releaseAppliedEntries();
+    isWaitingForEntries = !entries.window.hasCapacity();
+    if (!isWaitingForEntries) {
+      // Read after the requests of this pass have arrived, so that no time to live starts earlier.
+      AgreedTime time = context.options().clock().findTime();
+      if (time == null) {
+        timer.expireBy(nowNanos + CLOCK_RETRY_NANOS);
+        return;
+      }
+      buildEntry(entries, time, nowNanos);
+      isWaitingForEntries = scheduler.hasRequests() || entries.sweeper.isSweeping();
+      if (!entries.sweeper.isSweeping()) {
+        timer.expireBy(
+            nowNanos + TimeUnit.MILLISECONDS.toNanos(entries.sweeper.getDelayMillis(time)));
+      }
+    }
+    if (isWaitingForEntries && !isPassRequested) {
+      entries.window.subscribeToNextApply();
+    }
+  }
+
+  private void buildEntry(EntryBuilder entries, AgreedTime time, long nowNanos) {
+    try (RowView storedRows = context.store().tryOpenResidentRows()) {
+      if (storedRows == null) {
+        stop();
+      } else if (entries.buildEntry(storedRows, time, nowNanos, requestedGroupState)) {
+        requestPass();
+      }
+      requestedGroupState = null;
+    }
+  }
+
+  private void refuseOverdueQueues(long nowNanos) {
+    if (nowNanos - overdueCheckNanos >= 0) {
+      long maxDelayNanos = context.options().maxQueueDelay().toNanos();
+      long minRemainingNanos = maxDelayNanos;
+      for (WriteQueue queue : scheduler.listNonEmptyQueues()) {
+        long remainingNanos = maxDelayNanos - (nowNanos - queue.waitStartNanos);
+        if (remainingNanos > 0) {
+          minRemainingNanos = Math.min(minRemainingNanos, remainingNanos);
+        } else if (builder == null) {
+          scheduler.refuseQueue(queue, WriteResult.OVERLOADED);
+        } else {
+          builder.turns.refuseUnlessStarted(queue);
+        }
+      }
+      overdueCheckNanos = nowNanos + minRemainingNanos;
+    }
+    timer.expireBy(overdueCheckNanos);
+  }
+
+  private void refuseAtSessionEnd(WriteQueue queue) {
+    if (builder == null) {
+      scheduler.refuseQueue(queue, WriteResult.NOT_LEADER);
+    } else {
+      builder.turns.refuseAtSessionEnd(queue);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.rejoindb.records.serving;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Decides whose turn it is among the queues that have requests. Turns alternate between queues that
+ * have just got work and queues with a backlog, so a single request waits for one turn of the
+ * latter however many they are. A queue that is in neither list waits for a {@link #resumeQueue}.
+ */
+final class WriteScheduler {
+  /**
+   * Bounds how much of one connection's work the reads and writes of the others find in the log.
+   */
+  private static final long MAX_UNAPPLIED_WORK_BYTES = 4 << 20;
+
+  private static final int MIN_BACKLOG_COUNT = 16;
+
+  private final SequencedSet<WriteQueue> nonEmptyQueues = new LinkedHashSet<>();
+  private final SequencedSet<WriteQueue> newQueues = new LinkedHashSet<>();
+  private final SequencedSet<WriteQueue> backloggedQueues = new LinkedHashSet<>();
+  private final Set<WriteQueue> throttledQueues = new HashSet<>();
+  private final Runnable onReady;
+  private boolean isBacklogNext;
+
+  /** {@code onReady} runs whenever a queue may have become ready. */
+  WriteScheduler(Runnable onReady) {
+    this.onReady = onReady;
+  }
+
+  void addRequests(WriteQueue queue, List<Request> requests, long nowNanos) {
+    queue.requests.addAll(requests);
+    if (nonEmptyQueues.add(queue)) {
+      queue.waitStartNanos = nowNanos;
+      if (!tryThrottleQueue(queue)) {
+        (requests.size() < MIN_BACKLOG_COUNT ? newQueues : backloggedQueues).add(queue);
+      }
+      // Also for a throttled queue: only a pass finds out what has been applied.
+      onReady.run();
+    }
+  }
+
+  /** Ends the wait of the first request of {@code queue}. */
+  void resumeQueue(WriteQueue queue) {
+    newQueues.add(queue);
+    onReady.run();
+  }
+
+  boolean hasRequests() {
+    return !nonEmptyQueues.isEmpty();
+  }
+
+  boolean hasReadyQueue() {
+    return !newQueues.isEmpty() || !backloggedQueues.isEmpty();
+  }
+
+  /** Returns the queue whose turn it is. Some queue must be ready. */
+  WriteQueue beginTurn() {
+    boolean isBacklogTurn = newQueues.isEmpty() || (isBacklogNext && !backloggedQueues.isEmpty());
+    isBacklogNext = !isBacklogTurn;
+    return (isBacklogTurn ? backloggedQueues : newQueues).removeFirst();
+  }
+
+  /** Begins a turn of {@code queue} ahead of the others, if it is ready. */
+  boolean tryBeginTurn(WriteQueue queue) {
+    return newQueues.remove(queue) || backloggedQueues.remove(queue);
+  }
+
+  /**
+   * Ends a turn in which no request had to wait, and returns whether {@code queue} is ready again.
+   */
+  boolean endTurn(WriteQueue queue) {
+    if (queue.requests.isEmpty()) {
+      nonEmptyQueues.remove(queue);
+      return false;
+    }
+    return !tryThrottleQueue(queue) && backloggedQueues.add(queue);
+  }
+
+  void recordAppliedWork(WriteQueue queue, long workBytes) {
+    queue.unappliedWorkBytes -= workBytes;
+    if (queue.unappliedWorkBytes < MAX_UNAPPLIED_WORK_BYTES && throttledQueues.remove(queue)) {
+      backloggedQueues.add(queue);
+      onReady.run();
+    }
+  }
+
+  List<WriteQueue> listNonEmptyQueues() {
+    return List.copyOf(nonEmptyQueues);
+  }
+
+  /** Refuses all requests of {@code queue}. Nothing may resume it afterwards. */
+  void refuseQueue(WriteQueue queue, WriteResult result) {
+    nonEmptyQueues.remove(queue);
+    newQueues.remove(queue);
+    backloggedQueues.remove(queue);
+    throttledQueues.remove(queue);
+    queue.refuseRequests(result);
+  }
+
+  private boolean tryThrottleQueue(WriteQueue queue) {
+    return queue.unappliedWorkBytes >= MAX_UNAPPLIED_WORK_BYTES && throttledQueues.add(queue);
+  }
+}

@@ -1,0 +1,95 @@
+package io.rejoindb.records.serving;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.store.CacheMissException;
+import io.rejoindb.records.store.ForwardingCursor;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.records.store.SnapshotPin;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored rows under the writer's overlay: those fetched for the current connection, or else
+ * those that the store has in memory. It remembers which read missed.
+ */
+final class WriterRows implements RowReader {
+  private static final int MIN_FETCHED_ROW_COUNT = 2;
+
+  /** Each fetch of one scan reads this many times the rows that the last attempt got. */
+  private static final int SCAN_GROWTH_FACTOR = 4;
+
+  private @Nullable RowReader stored;
+  private @Nullable FetchedRows fetched;
+  private Consumer<RowReader> missedRead = _ -> {};
+
+  void setStoredRows(@Nullable RowReader rows) {
+    stored = rows;
+  }
+
+  void setFetchedRows(@Nullable FetchedRows rows) {
+    fetched = rows;
+  }
+
+  /** Returns an action that makes the read which missed last. */
+  Consumer<RowReader> getMissedRead() {
+    return missedRead;
+  }
+
+  @Override
+  public byte @Nullable [] getValue(RowKey key) {
+    try {
+      return fetched == null
+          ? getStoredRows().getValue(key)
+          : fetched.getValue(key, getStoredRows());
+    } catch (CacheMissException miss) {
+      missedRead = rows -> rows.getValue(key);
+      throw miss;
+    }
+  }
+
+  @Override
+  public RowCursor openCursor(RowRange range, ScanOrder order) {
+    RowCursor cursor =
+        fetched == null
+            ? getStoredRows().openCursor(range, order)
+            : fetched.openCursor(range, order, getStoredRows());
+    return new ForwardingCursor(cursor) {
+      private long neededRowCount = MIN_FETCHED_ROW_COUNT;
+
+      @Override
+      public boolean advance() {
+        try {
+          boolean hasRow = super.advance();
+          neededRowCount += SCAN_GROWTH_FACTOR;
+          return hasRow;
+        } catch (CacheMissException miss) {
+          missedRead = rows -> scanRows(rows.openCursor(range, order), neededRowCount);
+          throw miss;
+        }
+      }
+    };
+  }
+
+  @Override
+  public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+    return getStoredRows().pinRows(ranges, pin);
+  }
+
+  private RowReader getStoredRows() {
+    return requireNonNull(stored, "the store is read outside a pass");
+  }
+
+  private static void scanRows(RowCursor cursor, long rowCount) {
+    try (cursor) {
+      for (long count = 0; count < rowCount && cursor.advance(); count++) {
+        var _ = cursor.getValue();
+      }
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.WatchSet;
+import io.rejoindb.records.serving.Workers;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.resp.HashSlots;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Requests that are too long for the loop. A transaction becomes one by the step {@link
+ * #LONG_STEP}.
+ */
+class LongWriteTest {
+  private static final String LONG_STEP = "LCS {t}long {t}long LEN";
+  private static final String LONG_TXN = "RJ.TXN {t} DO 4 " + LONG_STEP;
+
+  private final SteppedReplica replica = new SteppedReplica();
+
+  @BeforeEach
+  void holdLongWrites() {
+    replica.call("SET {t}long " + "x".repeat(1000));
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+  }
+
+  @Test
+  void requestWithoutEffectsNeverDelaysOrRepeatsForWritesToItsSlot() {
+    SteppedConnection connection =
+        replica.start("SET {t}a 1", LONG_TXN + " DO 2 GET {t}a", "INCR {t}a");
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    assertThat(replica.call("INCR {t}a")).isEqualTo("2");
+    replica.deliverResults(results);
+    assertThat(connection.getReplies()).containsExactly("OK", "[1 [1000 1]]", "3");
+  }
+
+  @Test
+  void writeToAnotherSlotIsNoConflict() {
+    SteppedConnection connection = replica.start(LONG_TXN + " DO 2 INCR {t}a");
+    finishAttemptAfter("SET b 1");
+    assertThat(connection.getReplies()).containsExactly("[1 [1000 1]]");
+    assertThat(replica.call("DBSIZE")).isEqualTo("3");
+    assertThat(replica.call("RJ.VERSION {t}a")).isNotEqualTo(replica.call("RJ.VERSION b"));
+  }
+
+  @Test
+  void conflictRepeatsTheRequestWithItsSlotLocked() {
+    SteppedConnection connection = replica.start(LONG_TXN + " DO 2 INCR {t}a");
+    finishAttemptAfter("INCR {t}a");
+    SteppedConnection locked = replica.start("INCR {t}a");
+    assertThat(locked.getReplies()).isEmpty();
+    assertThat(replica.call("GET {t}a")).isEqualTo("1");
+    assertThat(replica.call("INCR b")).isEqualTo("1");
+
+    replica.releaseAll();
+    assertThat(connection.getReplies()).containsExactly("[1 [1000 2]]");
+    assertThat(locked.getReplies()).containsExactly("3");
+  }
+
+  /** The sweep has not deleted the key yet, so only its expiry time shows the conflict. */
+  @Test
+  void keyThatAReadSawExpiredIsNotPersisted() {
+    replica.call("SET {t}a 1 PX 10");
+    SteppedConnection connection = replica.start(LONG_TXN + " DO 2 PERSIST {t}a");
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.advanceTime(Duration.ofMillis(10));
+    assertThat(replica.call("GET {t}a")).isEqualTo("nil");
+    replica.deliverResults(results);
+    replica.releaseAll();
+    assertThat(connection.getReplies()).containsExactly("[1 [1000 0]]");
+  }
+
+  @Test
+  void keyThatItMakesExpireIsSwept() {
+    replica.start(LONG_TXN + " DO 5 SET {t}a 1 PX 10");
+    replica.releaseAll();
+    replica.advanceTime(Duration.ofMillis(100));
+    assertThat(replica.call("DBSIZE")).isEqualTo("1");
+  }
+
+  @Test
+  void concurrentRepeatsOfATokenGetOneResult() {
+    String command = "RJ.ONCE {t} token " + LONG_TXN + " DO 2 INCR {t}a";
+    List<SteppedConnection> connections = List.of(replica.start(command), replica.start(command));
+    replica.deliverResults(replica.runWorkersAndWithholdResults());
+    replica.releaseAll();
+    assertThat(connections)
+        .flatMap(SteppedConnection::getReplies)
+        .containsExactly("[1 [1000 1]]", "[1 [1000 1]]");
+    assertThat(replica.call("DBSIZE")).isEqualTo("2");
+  }
+
+  @Test
+  void changeOfAWatchedKeyInAnotherSlotAbortsTheTransaction() {
+    WatchSet watchSet = new WatchSet();
+    SteppedConnection connection =
+        replica
+            .connect()
+            .sendRequests(
+                List.of(createWatch(watchSet, "b"), createExec(watchSet, LONG_STEP, "SET {t}a 1")));
+    replica.runUntilIdle();
+    finishAttemptAfter("SET b 1", "DEL b");
+    replica.releaseAll();
+    assertThat(connection.getReplies()).containsExactly("OK", "nil");
+  }
+
+  @Test
+  void keyThatItCreatesAndDeletesAbortsAnotherTransaction() {
+    WatchSet watchSet = new WatchSet();
+    SteppedConnection connection =
+        replica.connect().sendRequests(List.of(createWatch(watchSet, "{t}a")));
+    replica.releaseAll();
+    replica.call(LONG_TXN + " DO 3 SET {t}a 1 DO 2 DEL {t}a");
+    connection.sendRequests(List.of(createExec(watchSet, "SET {t}b 1")));
+    replica.runUntilIdle();
+    assertThat(connection.getReplies()).containsExactly("OK", "nil");
+  }
+
+  @Test
+  void longTransactionWithoutASlotIsRefusedInsteadOfLockingAll() {
+    String[] commands =
+        SchedulingTest.createCommands(10, index -> index == 9 ? "FLUSHALL" : LONG_STEP);
+    SteppedConnection connection =
+        replica.connect().sendRequests(List.of(createExec(null, commands)));
+    replica.runUntilIdle();
+    finishAttemptAfter("SET b 1");
+    replica.releaseAll();
+    assertThat(connection.getReplies()).singleElement().asString().startsWith("NOTAPPLIED");
+    assertThat(replica.call("DBSIZE")).isEqualTo("2");
+  }
+
+  @Test
+  void requestOnAWorkerRunsOnceInTheNextSession() {
+    SteppedConnection connection = replica.start(LONG_TXN + " DO 2 INCR {t}a", "INCR {t}a");
+    replica.restartSession();
+    replica.advanceTime(Duration.ofMillis(1));
+    replica.releaseAll();
+    replica.advanceTime(Duration.ofMillis(1));
+    assertThat(connection.getReplies()).containsExactly("[1 [1000 1]]", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SETRANGE {t}a 8388607 x",
+        "SETBIT {t}a 67108857 1;SETRANGE {t}a 8388607 x",
+        "SETRANGE {t}b 8388607 x;COPY {t}b {t}a;DEL {t}b",
+        "SETRANGE {t}a 200000 y;SETRANGE {t}a 8388607 x",
+      })
+  void largeValueThatASmallCommandCreatesIsStaged(String commands) {
+    replica.start(commands.split(";", -1));
+    replica.releaseAll();
+    assertThat(replica.log)
+        .map(entry -> entry.payload().length)
+        .allMatch(length -> length < 2 * ChunkedValue.CHUNK_BYTES);
+    assertThat(replica.call("GETRANGE {t}a 8388606 -1")).isEqualTo("\0x");
+    assertThat(replica.countRows(RowFamily.CHUNK)).isEqualTo(64);
+  }
+
+  /** Lets the held attempt read its snapshot, and runs {@code commands} before its merge. */
+  private void finishAttemptAfter(String... commands) {
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    assertThat(replica.start(commands).getReplies()).hasSameSizeAs(commands);
+    replica.deliverResults(results);
+  }
+
+  private static Request createWatch(WatchSet watchSet, String key) {
+    byte[][] words = TestConnection.splitWords("WATCH " + key);
+    return Request.watch(watchSet, words, HashSlots.computeSlot(words[1]));
+  }
+
+  private static Request createExec(@Nullable WatchSet watchSet, String... commands) {
+    return Request.exec(Stream.of(commands).map(TestConnection::parseRequest).toList(), watchSet);
+  }
+}

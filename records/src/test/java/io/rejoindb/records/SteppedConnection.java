@@ -1,0 +1,95 @@
+package io.rejoindb.records;
+
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.memory.MemoryUse;
+import io.rejoindb.records.serving.LeaderLocator;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.RequestRouter;
+import io.rejoindb.records.serving.RequestSequence;
+import io.rejoindb.records.serving.SessionCheck;
+import io.rejoindb.resp.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to a {@link SteppedReplica}, through a router that knows no other leader. */
+final class SteppedConnection
+    implements RequestRouter.Connection<SteppedConnection.Call>, LeaderLocator {
+  private final RequestRouter<Call> router;
+  private final List<Call> calls = new ArrayList<>();
+
+  record Call(Request getRequest) implements RequestRouter.Exchange {
+    @Override
+    public void setReply(Reply reply) {
+      getRequest.completeWithError(reply);
+    }
+  }
+
+  SteppedConnection(SteppedReplica replica) {
+    // No request is added to it, so no reply is streamed or deferred.
+    RequestSequence sequence =
+        new RequestSequence(new MemoryBudget(64 << 20).openAccount(MemoryUse.REPLIES));
+    router =
+        new RequestRouter<>(
+            replica.service, replica.loop, this, sequence, new SessionCheck(), this);
+  }
+
+  SteppedConnection send(String... commands) {
+    return sendRequests(Stream.of(commands).map(TestConnection::parseRequest).toList());
+  }
+
+  SteppedConnection sendRequests(List<Request> requests) {
+    for (Request request : requests) {
+      calls.add(new Call(request));
+      router.addExchange(calls.getLast());
+    }
+    onProgress();
+    return this;
+  }
+
+  /** Returns the replies up to the first that is not known yet. */
+  List<String> getReplies() {
+    return calls.stream()
+        .map(Call::getRequest)
+        .takeWhile(request -> request.isDone() && request.getOutcome() == Request.Outcome.REPLIED)
+        .map(request -> TestConnection.format(request.getReply()))
+        .toList();
+  }
+
+  @Override
+  public void onProgress() {
+    router.routeHeldRequests();
+    router.flush();
+  }
+
+  @Override
+  public boolean canAcceptReplies() {
+    return true;
+  }
+
+  @Override
+  public boolean reserveReplyMemory(Call call) {
+    return true;
+  }
+
+  @Override
+  public @Nullable IntFunction<Reply> findRedirection() {
+    return null;
+  }
+
+  @Override
+  public Duration getHoldTimeout() {
+    return Duration.ofSeconds(2);
+  }
+
+  @Override
+  public Reply createNoLeaderError() {
+    return Reply.error("NOTAPPLIED no leader");
+  }
+
+  @Override
+  public void onHoldStarted() {}
+}

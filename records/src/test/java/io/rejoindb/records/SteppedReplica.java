@@ -1,0 +1,225 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.serving.Workers;
+import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.RowFamily;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * The request path on one thread and a store in memory. A seed decides the order of its loop's
+ * tasks, its workers, its commits and its applies, and a test can hold any of the last three.
+ */
+final class SteppedReplica implements ServingPort, Workers {
+  static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(1);
+
+  private static final History HISTORY = History.createInitial(new HistoryId(new UUID(0, 0)));
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  final SteppedLoop loop = new SteppedLoop();
+  final List<DataEntry> log = new ArrayList<>();
+  final Set<Pool> heldPools = EnumSet.noneOf(Pool.class);
+
+  /** The pool of each task that has been given to a worker. */
+  final List<Pool> submittedPools = new ArrayList<>();
+
+  final MemoryRowStore store;
+  final RequestService service;
+  double missRate;
+  boolean isCommitHeld;
+  boolean isApplyHeld;
+
+  private final Random random;
+  private final List<Map.Entry<Pool, Runnable>> workerTasks = new ArrayList<>();
+  private final ArrayDeque<Map.Entry<byte[], ProposalCallback>> proposals = new ArrayDeque<>();
+  private long sessionCount;
+
+  SteppedReplica() {
+    this(1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  }
+
+  SteppedReplica(long seed, long maxLoopWorkBytes) {
+    random = new Random(seed);
+    store =
+        new MemoryRowStore(
+            MemoryRowStore.createEmptyRows(GroupFormat.LATEST),
+            LogIndex.ZERO,
+            () -> random.nextDouble() < missRate);
+    AgreedClock clock =
+        () -> AgreedTime.ofMillis(START_MILLIS + TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
+    ServingOptions options =
+        new ServingOptions(MAX_QUEUE_DELAY, maxLoopWorkBytes, TokenPolicy.DEFAULT, clock);
+    service =
+        new RequestService(
+            options,
+            this,
+            loop,
+            this,
+            failure -> {
+              throw new AssertionError(failure);
+            });
+    restartSession();
+  }
+
+  /** Ends the session, in which the uncommitted entries are not applied, and starts another. */
+  void restartSession() {
+    service.stopServing();
+    while (!proposals.isEmpty()) {
+      proposals.remove().getValue().onNotApplied();
+    }
+    service.startServing(
+        new ServingSession(++sessionCount, HISTORY, new Term(1), new LogIndex(log.size())), store);
+    runUntilIdle();
+  }
+
+  SteppedConnection connect() {
+    return new SteppedConnection(this);
+  }
+
+  /** Sends {@code commands} on a new connection, and runs until nothing more can happen. */
+  SteppedConnection start(String... commands) {
+    SteppedConnection connection = connect().send(commands);
+    runUntilIdle();
+    return connection;
+  }
+
+  /** Returns the reply to {@code command} on a new connection, which must not have to wait. */
+  String call(String command) {
+    List<String> replies = start(command).getReplies();
+    assertThat(replies).as("replies to %.80s", command).hasSize(1);
+    return replies.getFirst();
+  }
+
+  void advanceTime(Duration duration) {
+    loop.advanceTime(duration);
+    runUntilIdle();
+  }
+
+  void runUntilIdle() {
+    for (int stepCount = 0; runStep(); stepCount++) {
+      if (stepCount > 10_000_000) {
+        throw new AssertionError("the replica does not become idle");
+      }
+    }
+  }
+
+  /** Takes one of the possible steps, and returns false if there is none. */
+  boolean runStep() {
+    List<Runnable> steps = new ArrayList<>();
+    if (!loop.tasks.isEmpty()) {
+      steps.add(() -> loop.tasks.remove().run());
+    }
+    if (!isCommitHeld && !proposals.isEmpty()) {
+      steps.add(this::commitEntry);
+    }
+    if (!isApplyHeld && store.getAppliedIndex().value() < log.size()) {
+      steps.add(this::applyEntry);
+    }
+    IntStream.range(0, workerTasks.size())
+        .filter(index -> !heldPools.contains(workerTasks.get(index).getKey()))
+        .forEach(index -> steps.add(() -> workerTasks.remove(index).getValue().run()));
+    if (!steps.isEmpty()) {
+      steps.get(random.nextInt(steps.size())).run();
+    }
+    return !steps.isEmpty();
+  }
+
+  /**
+   * Runs the held workers, and returns the tasks with which they report back, without running
+   * those.
+   */
+  List<Runnable> runWorkersAndWithholdResults() {
+    while (!workerTasks.isEmpty()) {
+      workerTasks.removeFirst().getValue().run();
+    }
+    List<Runnable> results = List.copyOf(loop.tasks);
+    loop.tasks.clear();
+    assertThat(results).isNotEmpty();
+    return results;
+  }
+
+  void deliverResults(List<Runnable> results) {
+    results.forEach(loop::execute);
+    runUntilIdle();
+  }
+
+  void releaseAll() {
+    heldPools.clear();
+    isCommitHeld = false;
+    isApplyHeld = false;
+    runUntilIdle();
+  }
+
+  int countRows(RowFamily family) {
+    return store.getRows().subMap(family.getRange().start(), family.getRange().end()).size();
+  }
+
+  @Override
+  public void executeTask(Pool pool, Runnable task) {
+    submittedPools.add(pool);
+    workerTasks.add(Map.entry(pool, task));
+  }
+
+  @Override
+  public void propose(ServingSession session, byte[] payload, ProposalCallback callback) {
+    if (session.equals(service.findSession())) {
+      proposals.add(Map.entry(payload, callback));
+    } else {
+      callback.onNotApplied();
+    }
+  }
+
+  @Override
+  public void confirmRead(ServingSession session, ReadCallback callback) {
+    if (session.equals(service.findSession())) {
+      callback.onConfirmed(new LogIndex(log.size()));
+    } else {
+      callback.onRejected();
+    }
+  }
+
+  private void commitEntry() {
+    var proposal = proposals.remove();
+    LogPosition position = new LogPosition(new Term(1), new LogIndex(log.size() + 1L));
+    log.add(new DataEntry(position, proposal.getKey()));
+    proposal.getValue().onCommitted(position);
+  }
+
+  private void applyEntry() {
+    try {
+      store.applyEntry(log.get((int) store.getAppliedIndex().value()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    service.onApplied();
+  }
+}

@@ -1,0 +1,45 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.records.serving.LeaderLocator;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.Topology;
+import java.time.Duration;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leader of this replica's group in the topology, for the connections of one loop. */
+record TopologyLocator(FrontendContext context, FrontendMetrics metrics) implements LeaderLocator {
+  @Override
+  public @Nullable IntFunction<Reply> findRedirection() {
+    Topology topology = context.topology();
+    LeaderHint leader = topology.findOwnLeader();
+    if (leader == null || leader.address().equals(topology.getSelf().address())) {
+      return null;
+    }
+    int firstSlot = topology.getLayout().getSlotRange(topology.getOwnGroup()).first();
+    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? firstSlot : slot, leader.address());
+  }
+
+  @Override
+  public Duration getHoldTimeout() {
+    return context.options().holdTimeout();
+  }
+
+  @Override
+  public Reply createNoLeaderError() {
+    return Reply.error(
+        "NOTAPPLIED no leader of group %s served within %d ms; %s %s"
+            .formatted(
+                context.topology().getOwnGroup(),
+                getHoldTimeout().toMillis(),
+                context.topology().getSelf().name(),
+                context.replica().describeState()));
+  }
+
+  @Override
+  public void onHoldStarted() {
+    metrics.addCount(FrontendCounter.HOLDS, 1);
+  }
+}
