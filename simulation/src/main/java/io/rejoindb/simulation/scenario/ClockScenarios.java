@@ -49,11 +49,15 @@ final class ClockScenarios {
     script.cutPower("A");
     script.heal();
     script.requireWrite();
-    // B and C disagree, so B waits for the clock of A until the election timeout.
-    script.getGroup().environment().loop().runFor(Scenario.SETTINGS.timing().electionTimeout());
-    requireTime(script);
+    requireTimeDespiteSilentVoter(script);
     setSkew(script, "B", -HOUR);
     script.transferLeadership("C");
+    requireTimeDespiteSilentVoter(script);
+  }
+
+  /** A new leader whose voters disagree waits for a silent one until the election timeout. */
+  private static void requireTimeDespiteSilentVoter(Script script) {
+    script.getGroup().environment().loop().runFor(Scenario.SETTINGS.timing().electionTimeout());
     requireTime(script);
   }
 

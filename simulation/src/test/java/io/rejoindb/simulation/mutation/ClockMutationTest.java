@@ -20,15 +20,10 @@ class ClockMutationTest {
       delimiter = '~',
       textBlock =
           """
-          the leader trusts its own clock ~ ClockQuorum ~ agreedOffsets = offsets; ~ agreedOffsets = new OffsetRange(clock.getOffsetMicros(), clock.getOffsetMicros());
-          a minority suffices ~ VoterClocks ~ this.majority = majority; ~ this.majority = majority - 1;
           the median of the answers suffices ~ VoterClocks ~ Math.min(majority, ranges.size()) ~ ranges.size() / 2 + 1
           a time to live starts at the reached time ~ VoterClocks ~ this::estimateOffset, count - 1 ~ OffsetRange::minMicros, ranges.size() - count
           a delayed sample counts as fresh ~ FollowerClock ~ sample.wallMicros() - sample.probeUptimeMicros() ~ sample.wallMicros() - clock.getUptimeMicros()
-          samples outlive a stall ~ ClockQuorum ~ progress.getClock().reset(); ~ ''
           a probe from before a stall counts ~ FollowerClock ~ clock.getContinuousSinceMicros() ~ 0
-          an agreement never becomes stale ~ ClockAgreement ~ return null; ~ ''
-          a suspension goes unnoticed ~ LocalClock ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
           """)
   void randomFaultsExpireKeysEarly(
       String description, String className, String original, String replacement) throws Exception {
@@ -49,6 +44,26 @@ class ClockMutationTest {
     Patch patch = new Patch("consensus.clock." + className, original, replacement);
 
     assertThat(isViolated(patch, "LEAD_WITH_WRONG_CLOCKS", "AgreedTimeIsAccurate"))
+        .as(description)
+        .isTrue();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          the leader trusts its own clock ~ ClockQuorum ~ agreedOffsets = offsets; ~ agreedOffsets = new OffsetRange(clock.getOffsetMicros(), clock.getOffsetMicros());
+          a minority suffices ~ VoterClocks ~ this.majority = majority; ~ this.majority = majority - 1;
+          samples outlive a stall ~ ClockQuorum ~ progress.getClock().reset(); ~ ''
+          an agreement never becomes stale ~ ClockAgreement ~ return null; ~ ''
+          a suspension goes unnoticed ~ LocalClock ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
+          """)
+  void scenarioExpiresKeysEarly(
+      String description, String className, String original, String replacement) throws Exception {
+    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+
+    assertThat(isViolated(patch, "LEAD_WITH_WRONG_CLOCKS", "KeysNeverExpireEarly"))
         .as(description)
         .isTrue();
   }
