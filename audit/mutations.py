@@ -3,7 +3,7 @@
 import copy
 
 from . import keys
-from .checks import CHECKS, expiry, service, transactions
+from .checks import CHECKS, expiry, pipelines, service, transactions
 from .checks.model import Model
 
 NOT_APPLIED = {"error": "NOTAPPLIED falsified"}
@@ -55,6 +55,13 @@ def reorder_pipeline(model):
                 first.command, request.command = request.command, first.command
                 first.reply, request.reply = request.reply, first.reply
                 return
+
+
+def refuse_first_write(model):
+    for writes in pipelines.list_pipelined_writes(model):
+        if len(writes) > 1 and writes[-1].is_successful:
+            writes[0].reply = NOT_APPLIED
+            return
 
 
 def change_replayed_reply(model):
@@ -156,6 +163,7 @@ MUTATIONS = {
     "reads_return_committed_values": read_uncommitted_write,
     "real_time_order": read_stale_value,
     "pipeline_order": reorder_pipeline,
+    "pipelines_have_no_holes": refuse_first_write,
     "token_replies": change_replayed_reply,
     "transactions_are_atomic": split_transaction,
     "watch": ignore_watch,

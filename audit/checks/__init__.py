@@ -1,6 +1,17 @@
 """Each check takes a Model of the history, and yields a description of every violation."""
 
-from . import backup, expiry, histories, lists, registers, service, tokens, transactions, window
+from . import (
+    backup,
+    expiry,
+    histories,
+    lists,
+    pipelines,
+    registers,
+    service,
+    tokens,
+    transactions,
+    window,
+)
 
 CHECKS = {
     "acknowledged_writes_survive": lists.check_acknowledged_writes,
@@ -9,6 +20,7 @@ CHECKS = {
     "reads_return_committed_values": lists.check_read_values,
     "real_time_order": lists.check_real_time_order,
     "pipeline_order": lists.check_pipeline_order,
+    "pipelines_have_no_holes": pipelines.check_holes,
     "token_replies": tokens.check_token_replies,
     "transactions_are_atomic": transactions.check_atomicity,
     "watch": transactions.check_watch,

@@ -80,7 +80,7 @@ final class RecordCommands {
   private static Reply readPage(
       KeyspaceReader keyspace, RowRange range, ScanOrder order, long limit) {
     List<Reply> rows = new ArrayList<>();
-    long maxReadBytes = keyspace.getReadBytes() + ScanOptions.MAX_PAGE_BYTES;
+    long pageBytes = 0;
     Reply lastKey = Reply.NULL;
     try (RecordCursor records = keyspace.openCursor(range, order)) {
       for (StoredRecord header; (header = records.readNextHeader()) != null; ) {
@@ -91,11 +91,18 @@ final class RecordCommands {
         byte[] key = record.getKey();
         keyspace.countReadBytes(key.length + 2L * ReplySizes.ELEMENT_OVERHEAD_BYTES);
         lastKey = Reply.bulk(key);
+        long startBytes = keyspace.getReadBytes();
         rows.add(
             Reply.array(lastKey, Reply.integer(record.getVersion()), readValue(keyspace, record)));
+        // Only the size of a large hash is unknown beforehand.
+        boolean hasLength = record.isString() || record.isSmallHash();
+        pageBytes +=
+            ReplySizes.ELEMENT_OVERHEAD_BYTES
+                + key.length
+                + (hasLength ? record.getLength() : keyspace.getReadBytes() - startBytes);
         // RocksDB loads a row's value when the cursor reaches it, so a page of large values does
         // not look ahead for the end of the range.
-        if (keyspace.getReadBytes() >= maxReadBytes) {
+        if (pageBytes >= ScanOptions.MAX_PAGE_BYTES) {
           return Reply.array(lastKey, Reply.array(rows));
         }
       }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads records from one consistent state of the rows, and hides those that have expired. */
 public class KeyspaceReader {
   /** Roughly the heap that a streamed part of a reply takes, without its keys. */
-  static final int STREAMED_PART_BYTES = 512;
+  private static final int STREAMED_PART_BYTES = 512;
 
   /** Once a reply has this size, its further values and elements are streamed. */
   private static final int MAX_INLINE_BYTES = 384 << 10;

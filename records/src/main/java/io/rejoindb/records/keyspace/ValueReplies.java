@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes replies of stored values: in memory while the reply is small, and otherwise streamed. */
 public final class ValueReplies {
+  /** Streaming a shorter value would save little memory, and read its row a second time. */
+  private static final int MAX_UNSTREAMED_BYTES = 2 << 10;
+
   private ValueReplies() {}
 
   /** Returns the value of {@code string}, which need not be loaded, or nil if that is null. */
@@ -68,7 +71,7 @@ public final class ValueReplies {
 
   /** Returns a part of {@code row}, the value at {@code key}. */
   static Reply readRow(KeyspaceReader keyspace, RowKey key, byte[] row, int start, int length) {
-    if (length > KeyspaceReader.STREAMED_PART_BYTES && !keyspace.canInline(length)) {
+    if (length > MAX_UNSTREAMED_BYTES && !keyspace.canInline(length)) {
       keyspace.countDiscardedBytes(row.length);
       RowReader rows = keyspace.pinRows(List.of(new RowRange(key, key.getSuccessor())), 0);
       return new Reply.StreamedBulk(

@@ -1,0 +1,173 @@
+package io.rejoindb.testbed.hostile;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
+
+/** Runs bursts of hostile connections against one leader, beside a probe of small requests. */
+public final class HostileTraffic {
+  /** An abandoned pipeline costs little time, so its burst asks for this many times as much. */
+  private static final int ABANDONED_SIZE_FACTOR = 8;
+
+  private static final int PROBE_VALUE_BYTES = 20_000;
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(5);
+
+  private final InetSocketAddress leader;
+  private final HostileOptions options;
+  private final SharedRecords records;
+
+  /** Keeps the keys and tokens of this run apart from those that an earlier one left. */
+  private final String keyPrefix = SharedRecords.TAG + UUID.randomUUID();
+
+  private final AtomicLong keyCount = new AtomicLong();
+  private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+  private final LongAdder completedCount = new LongAdder();
+  private final LongAdder refusedCount = new LongAdder();
+  private final LongAdder evictedCount = new LongAdder();
+  private final List<String> probeRefusals = new ArrayList<>();
+  private final Histogram probeLatencyMicros = new Histogram(3);
+  private volatile boolean isFinished;
+
+  private record Burst(RequestPattern pattern, ClientBehavior behavior, long seed) {}
+
+  private HostileTraffic(InetSocketAddress leader, HostileOptions options) {
+    this.leader = leader;
+    this.options = options;
+    records = new SharedRecords(options.seed());
+  }
+
+  /**
+   * Stores about 12 MB of records, and runs all bursts.
+   *
+   * @param leader the leader of the slot of {@code {hostile}}, without authentication or TLS
+   */
+  public static HostileReport run(InetSocketAddress leader, HostileOptions options)
+      throws IOException, InterruptedException {
+    return new HostileTraffic(leader, options).runBursts();
+  }
+
+  private HostileReport runBursts() throws IOException, InterruptedException {
+    try (CheckedConnection connection = new CheckedConnection(leader)) {
+      for (Step write : records.createWrites()) {
+        connection.runStep(write);
+      }
+      Thread probe = Thread.ofPlatform().name("probe").start(() -> runProbe(connection));
+      try (ExecutorService executor =
+          Executors.newFixedThreadPool(options.concurrentBurstCount())) {
+        drawBursts().forEach(burst -> executor.execute(() -> runBurst(burst)));
+      }
+      isFinished = true;
+      probe.join();
+    }
+    return new HostileReport(
+        List.copyOf(violations),
+        completedCount.sum(),
+        refusedCount.sum(),
+        evictedCount.sum(),
+        probeRefusals,
+        probeLatencyMicros);
+  }
+
+  private List<Burst> drawBursts() {
+    RandomGenerator random = new SplittableRandom(options.seed());
+    List<Burst> bursts = new ArrayList<>();
+    for (RequestPattern pattern : options.patterns()) {
+      options
+          .behaviors()
+          .forEach(behavior -> bursts.add(new Burst(pattern, behavior, random.nextLong())));
+    }
+    Collections.shuffle(bursts, random);
+    return bursts;
+  }
+
+  private void runBurst(Burst burst) {
+    RandomGenerator random = new SplittableRandom(burst.seed);
+    byte[] value = records.drawValue(random);
+    long burstBytes =
+        options.burstBytes() * (burst.behavior.isAbandoning() ? ABANDONED_SIZE_FACTOR : 1);
+    int maxCount =
+        Math.clamp(
+            burstBytes / PipelineGenerator.estimateMinBytes(burst.pattern, value),
+            1,
+            options.maxConnectionCount());
+    int connectionCount =
+        random.nextBoolean() ? maxCount : (int) Math.pow(maxCount, random.nextDouble());
+    PipelineGenerator generator =
+        new PipelineGenerator(records, value, burstBytes / connectionCount);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < connectionCount; index++) {
+        executor.execute(() -> runConnection(burst, generator));
+      }
+    }
+  }
+
+  private void runConnection(Burst burst, PipelineGenerator generator) {
+    try (CheckedConnection connection = new CheckedConnection(leader)) {
+      List<Step> steps =
+          generator.generateSteps(burst.pattern, keyPrefix + keyCount.incrementAndGet());
+      connection.runPipeline(steps, burst.behavior, options.pause());
+      completedCount.add(burst.behavior.isAbandoning() ? 0 : 1);
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      boolean isClosed =
+          failure instanceof EOFException
+              || (failure instanceof SocketException && !(failure instanceof ConnectException));
+      if (failure instanceof UnexpectedReplyException reply && reply.isOverloadRefusal()) {
+        refusedCount.increment();
+      } else if (isClosed && burst.behavior != ClientBehavior.PROMPT) {
+        evictedCount.increment();
+      } else {
+        violations.add(burst + ": " + failure);
+      }
+    }
+  }
+
+  private void runProbe(CheckedConnection connection) {
+    RandomGenerator random = new SplittableRandom(options.seed());
+    byte[] value = new byte[PROBE_VALUE_BYTES];
+    try {
+      while (!isFinished) {
+        random.nextBytes(value);
+        if (measureStep(connection, Step.expectLine("+OK", "SET", keyPrefix, value))) {
+          var _ = measureStep(connection, Step.expectBulk(value, "GET", keyPrefix));
+        }
+        Thread.sleep(PROBE_INTERVAL);
+      }
+    } catch (IOException | InterruptedException failure) {
+      violations.add("probe: " + failure);
+    }
+  }
+
+  /** Returns false if {@code step} was refused for overload. */
+  private boolean measureStep(CheckedConnection connection, Step step) throws IOException {
+    long startNanos = System.nanoTime();
+    try {
+      connection.runStep(step);
+      return true;
+    } catch (UnexpectedReplyException failure) {
+      if (!failure.isOverloadRefusal()) {
+        throw failure;
+      }
+      probeRefusals.add(String.valueOf(failure.getMessage()));
+      return false;
+    } finally {
+      probeLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+    }
+  }
+}
