@@ -27,9 +27,9 @@ public record HostileOptions(
         seed,
         List.of(RequestPattern.values()),
         List.of(ClientBehavior.values()),
-        6,
-        128 << 20,
+        8,
+        64 << 20,
         200,
-        Duration.ofSeconds(1));
+        Duration.ofSeconds(2));
   }
 }

@@ -24,7 +24,7 @@ import org.HdrHistogram.Histogram;
 /** Runs bursts of hostile connections against one leader, beside a probe of small requests. */
 public final class HostileTraffic {
   /** An abandoned pipeline costs little time, so its burst asks for this many times as much. */
-  private static final int ABANDONED_SIZE_FACTOR = 8;
+  private static final int ABANDONED_SIZE_FACTOR = 64;
 
   private static final int PROBE_VALUE_BYTES = 20_000;
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(5);
