@@ -227,6 +227,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
           .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
     }
     input.trimReservation();
+    pipelineRefusal.scheduleCheck();
     flowControl.applyLimits();
     boolean isFinishing = client.isQuitting || (hasInputEnded && !reader.hasInput());
     if (isFinishing && writer.isIdle()) {
@@ -239,6 +240,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     } else if (target != null && !output.isEmpty() && moveTimer == null) {
       moveTimer =
           channel.eventLoop().schedule(this::advance, MOVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (router.isIdle() && reader.isBetweenRequests() && writer.shrinkQueue()) {
+      // That replaces the router, whose queues have grown as well.
+      moveToLoop(loop);
     }
   }
 

@@ -27,10 +27,11 @@ final class PipelineRefusal {
   private final RequestReader reader;
   private final Runnable onChange;
   private boolean isActive;
+  private boolean isCheckScheduled;
   private int silentCheckCount;
   private int boundaryCheckCount;
 
-  /** {@code onChange} runs when a withheld reply may be sent. */
+  /** {@code onChange} runs after each check, and must call {@link #scheduleCheck}. */
   PipelineRefusal(
       Channel channel, RequestSequence sequence, RequestReader reader, Runnable onChange) {
     this.channel = channel;
@@ -39,7 +40,7 @@ final class PipelineRefusal {
     this.onChange = onChange;
   }
 
-  /** Returns whether a check is scheduled on the connection's present event loop. */
+  /** Returns whether checks, which run on the connection's present event loop, have yet to end. */
   boolean isActive() {
     return isActive;
   }
@@ -63,11 +64,21 @@ final class PipelineRefusal {
     return !reader.hasInput() && silentCheckCount < PAUSE_CHECK_COUNT;
   }
 
-  private void scheduleCheck() {
-    channel.eventLoop().schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  /**
+   * Schedules the next check, unless only further progress of the connection can change its result.
+   */
+  void scheduleCheck() {
+    if (isActive
+        && !isCheckScheduled
+        && !reader.hasInput()
+        && (silentCheckCount < PAUSE_CHECK_COUNT || reader.isBetweenRequests())) {
+      isCheckScheduled = true;
+      channel.eventLoop().schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void checkInput() {
+    isCheckScheduled = false;
     boolean isAtBoundary = reader.isBetweenRequests();
     silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
     boundaryCheckCount += isAtBoundary ? 1 : 0;
@@ -76,8 +87,6 @@ final class PipelineRefusal {
             || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
       isActive = false;
       sequence.endRefusal();
-    } else if (channel.isOpen()) {
-      scheduleCheck();
     }
     onChange.run();
   }

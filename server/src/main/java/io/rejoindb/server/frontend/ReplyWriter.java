@@ -12,13 +12,18 @@ import java.util.function.Predicate;
 final class ReplyWriter {
   private static final int STREAMED_SLICE_BYTES = 512 << 10;
 
+  /** Empty queues of this capacity are within the fixed memory of a connection. */
+  private static final int MAX_IDLE_CAPACITY = 128;
+
   private final Channel channel;
   private final RequestService requests;
   private final OutputQueue output;
   private final Predicate<Exchange> isReplyWithheld;
   private final Runnable onSliceEncoded;
-  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+
   private final ReplyEncoder encoder = new ReplyEncoder();
+  private ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+  private boolean hasQueueGrown;
 
   /** Whether {@link #encoder} has the reply of the first exchange. */
   private boolean isReplyStarted;
@@ -44,6 +49,17 @@ final class ReplyWriter {
 
   void addExchange(Exchange exchange) {
     exchanges.add(exchange);
+    hasQueueGrown |= exchanges.size() > MAX_IDLE_CAPACITY;
+  }
+
+  /** Replaces the queue if it is empty and a long pipeline has grown it. Returns whether it did. */
+  boolean shrinkQueue() {
+    if (!hasQueueGrown || !isIdle()) {
+      return false;
+    }
+    hasQueueGrown = false;
+    exchanges = new ArrayDeque<>(4);
+    return true;
   }
 
   int getQueuedCount() {
