@@ -26,7 +26,7 @@ import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * cause is batched. A pass is also due at the deadline that the last {@code flush} returned.
  */
 public final class Replica {
-  private final ReplicaContext context;
+  private final ReplicaState state;
   private final Member member;
   private final MessageRouter router;
 
@@ -61,9 +61,9 @@ public final class Replica {
       Timing timing,
       Ports ports,
       long nowNanos) {
-    context = new ReplicaContext(identity, state, timing, ports, nowNanos);
-    member = new Member(context, log);
-    router = new MessageRouter(context, member);
+    member = new Member(identity, state, log, timing, ports, nowNanos);
+    router = member.createRouter();
+    this.state = member.getState();
   }
 
   /** Starts a pass. It may be repeated within the pass, so that a stall is noticed sooner. */
@@ -73,8 +73,7 @@ public final class Replica {
 
   /** Ends a pass, and returns the time at which the next one is due at the latest. */
   public long flush() {
-    member.finishPass();
-    return context.timers.takeHostDeadline();
+    return member.finishPass();
   }
 
   /** Messages to {@code peer} can now be sent. May be repeated after a reconnection. */
@@ -98,12 +97,12 @@ public final class Replica {
 
   /** The foreign volume has been verified, or with null, its offer is withdrawn. */
   public void setVolumeOffer(@Nullable VolumeOffer offer) {
-    context.setOffer(offer);
+    member.announcer.setOffer(offer);
   }
 
   /** The storage has dropped the entries up to {@code base}. */
   public void onLogCompacted(LogPosition base) {
-    if (!context.isStopped()) {
+    if (!state.isStopped()) {
       getDataMember().log.onCompacted(base);
     }
   }
@@ -127,7 +126,7 @@ public final class Replica {
    * Announces the shutdown and hands over leadership. The core keeps voting until it is dropped.
    */
   public void beginShutdown() {
-    context.markLeaving();
+    state.markLeaving();
   }
 
   /** Hands leadership to {@code target}, or to the best voter if it is null. */
@@ -158,7 +157,7 @@ public final class Replica {
    * it. It lasts as long as the process.
    */
   public RequestResult declareLost(LossDeclaration declaration) {
-    return member.declarations.declareLost(declaration);
+    return member.lossDeclarations.declareLost(declaration);
   }
 
   /**
@@ -199,17 +198,19 @@ public final class Replica {
 
   /** Returns whether stalls, a slow leader or a recent recovery suggest that CPU time is scarce. */
   public boolean isShortOfCpu() {
-    return context.timers.isStarved() || context.silenceTimeout.isExtended();
+    return member.isShortOfCpu();
   }
 
   /** While its machine is contended, a member is the last choice for a new leader. */
   public void setMachineContended(boolean contended) {
-    context.setMachineContended(contended);
+    if (member.data != null) {
+      member.data.setMachineContended(contended);
+    }
   }
 
   /** Returns whether {@code peer} reports that it would be fast as a new leader. */
   public boolean isPeerWarm(Peer peer) {
-    Report report = context.peers.findReport(peer);
+    Report report = member.findReport(peer);
     return report != null && report.has(Report.Flag.WARM);
   }
 
@@ -218,9 +219,9 @@ public final class Replica {
   }
 
   private RequestResult runRequest(Function<DataMember, RequestResult> request) {
-    if (member.data == null || context.isStopped()) {
+    if (member.data == null || state.isStopped()) {
       return RequestResult.reject(
-          context.getName() + " is a witness, is on a refused volume or has stopped");
+          state.getName() + " is a witness, is on a refused volume or has stopped");
     }
     return request.apply(member.data);
   }

@@ -11,7 +11,8 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
@@ -20,29 +21,31 @@ import java.util.List;
 public final class PlanActivation {
   private static final LogPosition FIRST_POSITION = new LogPosition(new Term(1), new LogIndex(1));
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final EventEmitter events;
   private final ReplicatedLog log;
 
-  public PlanActivation(ReplicaContext context, ReplicatedLog log) {
-    this.context = context;
+  public PlanActivation(ReplicaState state, EventEmitter events, ReplicatedLog log) {
+    this.state = state;
+    this.events = events;
     this.log = log;
   }
 
   public RequestResult installPlan(BootstrapPlan plan) {
-    DurableState current = context.state.getCurrent();
+    DurableState current = state.getCurrent();
     if (current.history() != null) {
       return RequestResult.reject("the volume already holds history " + current.history().id());
     }
-    Seat seat = plan.membership().findSeat(context.getName());
+    Seat seat = plan.membership().findSeat(state.getName());
     if (seat == null || !seat.isListedIn(current.generations())) {
       return RequestResult.reject("the plan was made for another volume");
     }
-    context.state.update(current.withPlan(plan));
+    state.savePlan(plan);
     return RequestResult.accept("installed plan " + plan.historyId());
   }
 
   public RequestResult activatePlan(HistoryId historyId) {
-    DurableState current = context.state.getCurrent();
+    DurableState current = state.getCurrent();
     if (current.history() != null && current.history().id().equals(historyId)) {
       return RequestResult.accept("history " + historyId + " is active already");
     }
@@ -51,7 +54,7 @@ public final class PlanActivation {
         || !current.plan().historyId().equals(historyId)) {
       return RequestResult.reject("the volume does not hold plan " + historyId);
     }
-    context.state.update(current.withHistory(History.createInitial(historyId)));
+    state.saveHistory(History.createInitial(historyId), current.plan());
     completeActivation();
     return RequestResult.accept("activated history " + historyId);
   }
@@ -60,7 +63,7 @@ public final class PlanActivation {
    * A peer that is active under the stored plan proves that {@code init} recorded its activation.
    */
   public void onReport(Report report) {
-    if (report.history() != null && context.state.getCurrent().plan() != null) {
+    if (report.history() != null && state.getCurrent().plan() != null) {
       activatePlan(report.history().id());
     }
   }
@@ -69,18 +72,18 @@ public final class PlanActivation {
    * Writes entry 1 if the plan is active, also after a crash between the two, and drops the plan.
    */
   public void completeActivation() {
-    BootstrapPlan plan = context.state.getCurrent().plan();
-    if (plan == null || context.getHistory() == null) {
+    BootstrapPlan plan = state.getCurrent().plan();
+    if (plan == null || state.getHistory() == null) {
       return;
     }
     if (log.getLastIndex().equals(LogIndex.ZERO)) {
-      context.observeTerm(FIRST_POSITION.term());
+      state.observeTerm(FIRST_POSITION.term());
       log.append(List.of(new MembershipEntry(FIRST_POSITION, plan.membership())));
       log.commitTo(FIRST_POSITION.index());
-      context.emitEvent(
+      events.emitEvent(
           ReplicaEvent.Kind.ACTIVATED,
           "created history " + plan.historyId() + " with " + plan.membership());
     }
-    context.state.update(context.state.getCurrent().withPlan(null));
+    state.savePlan(null);
   }
 }

@@ -4,9 +4,11 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the host a new {@link ClockAgreement} after each change and each heartbeat interval.
  */
 public final class ClockQuorum {
-  private final ReplicaContext context;
+  private final ReplicaListener listener;
+  private final Timing timing;
   private final LocalClock clock;
   private final ProgressTable followers;
   private long continuousSinceMicros;
@@ -23,12 +26,14 @@ public final class ClockQuorum {
   /** Kept while too few voters answer: a leader without a quorum soon stops serving. */
   private @Nullable OffsetRange agreedOffsets;
 
-  public ClockQuorum(ReplicaContext context, LocalClock clock, ProgressTable followers) {
-    this.context = context;
+  public ClockQuorum(
+      Timers timers, ReplicaListener listener, LocalClock clock, ProgressTable followers) {
+    this.listener = listener;
+    this.timing = timers.getTiming();
     this.clock = clock;
     this.followers = followers;
     this.continuousSinceMicros = clock.getContinuousSinceMicros();
-    context.ports.listener().onClockAgreementChanged(null);
+    listener.onClockAgreementChanged(null);
   }
 
   public void recordSample(Progress sender, Message.@Nullable ClockSample sample) {
@@ -58,8 +63,7 @@ public final class ClockQuorum {
   }
 
   private void updateAgreement() {
-    nextUpdateMicros =
-        clock.getUptimeMicros() + LocalClock.toMicros(context.timing.heartbeatInterval());
+    nextUpdateMicros = clock.getUptimeMicros() + LocalClock.toMicros(timing.heartbeatInterval());
     VoterClocks voters = collectVoterClocks();
     OffsetRange offsets = voters.findAgreedOffsets();
     if (offsets != null) {
@@ -68,11 +72,8 @@ public final class ClockQuorum {
       clock.setSkewMicros(clock.getOffsetMicros() - medianOffset);
       followers.getAll().forEach(progress -> progress.getClock().updateSkew(medianOffset));
     }
-    context
-        .ports
-        .listener()
-        .onClockAgreementChanged(
-            agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+    listener.onClockAgreementChanged(
+        agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
   }
 
   private VoterClocks collectVoterClocks() {

@@ -1,7 +1,11 @@
 package io.rejoindb.consensus.clock;
 
 import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.ReplicaListener;
+import io.rejoindb.consensus.port.WallClock;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalClock {
   private static final long NANOS_PER_MICRO = 1000;
 
-  private final ReplicaContext context;
+  private final ReplicaListener listener;
+  private final WallClock wallClock;
+  private final Timing timing;
   private long monotonicNanos;
   private long wallMicros;
   private long uptimeNanos;
@@ -19,13 +25,16 @@ public final class LocalClock {
   private long skewMicros;
   private Message.@Nullable ClockProbe latestProbe;
 
-  public LocalClock(ReplicaContext context) {
-    this.context = context;
-    context.addRoleReset(() -> latestProbe = null);
+  public LocalClock(
+      ReplicaState state, Timers timers, ReplicaListener listener, WallClock wallClock) {
+    this.listener = listener;
+    this.wallClock = wallClock;
+    this.timing = timers.getTiming();
+    state.addRoleListener(_ -> latestProbe = null);
   }
 
   public void advanceTo(long nowNanos) {
-    long nowWallMicros = context.ports.wallClock().getMicros();
+    long nowWallMicros = wallClock.getMicros();
     long elapsedNanos = nowNanos - monotonicNanos;
     if (isDiscontinuity(elapsedNanos, nowWallMicros - wallMicros, getMaxGapNanos())) {
       uptimeNanos += getMaxGapNanos();
@@ -59,7 +68,7 @@ public final class LocalClock {
 
   void setSkewMicros(long newSkewMicros) {
     skewMicros = newSkewMicros;
-    context.ports.listener().onClockSkewMeasured(newSkewMicros);
+    listener.onClockSkewMeasured(newSkewMicros);
   }
 
   long getUptimeMicros() {
@@ -85,7 +94,7 @@ public final class LocalClock {
   }
 
   private long getMaxGapNanos() {
-    return context.timing.electionTimeout();
+    return timing.electionTimeout();
   }
 
   /**

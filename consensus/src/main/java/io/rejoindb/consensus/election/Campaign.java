@@ -12,8 +12,14 @@ import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.rejoin.AdmissionState;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
@@ -26,7 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class Campaign {
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Messenger messenger;
+  private final EventEmitter events;
+  private final LeaderCounter leaderCounter;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
   private final BooleanSupplier isWarm;
@@ -44,33 +57,45 @@ public final class Campaign {
   private boolean wasLastLeader;
 
   public Campaign(
-      ReplicaContext context,
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      EventEmitter events,
+      LeaderCounter leaderCounter,
       ReplicatedLog log,
       AdmissionState admissionState,
       BooleanSupplier isWarm,
       Runnable onElected) {
-    this.context = context;
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.messenger = messenger;
+    this.events = events;
+    this.leaderCounter = leaderCounter;
+    this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
     this.isWarm = isWarm;
     this.onElected = onElected;
-    context.addRoleReset(this::cancel);
+    state.addRoleListener(_ -> cancel());
   }
 
   public void review() {
-    if (context.leaderContact.hasLeader()) {
+    if (leaderContact.hasLeader()) {
       cancel();
       attemptCount = 0;
-      wasLastLeader = context.leaderContact.isSelfLeading();
+      wasLastLeader = state.isLeader();
       retryTime = Timers.LONG_AGO;
     } else if (canCampaign()
         && !mayBeUnableToReceive()
-        && context.timers.isDue(
-            Math.max(retryTime, context.leaderContact.getLossTime() + getStagger()))) {
+        && timers.isDue(Math.max(retryTime, leaderContact.getLossTime() + getStagger()))) {
       postponeBy(drawRetryDelay());
       attemptCount++;
-      preVotes = new HashSet<>(Set.of(context.getName()));
-      context.broadcast(createPreVoteRequest());
+      preVotes = new HashSet<>(Set.of(state.getName()));
+      messenger.broadcast(createPreVoteRequest());
     }
   }
 
@@ -79,7 +104,7 @@ public final class Campaign {
    */
   public void onReport(Peer sender, Report report) {
     if (preVotes != null && report.leader() == null && !preVotes.contains(sender.name())) {
-      context.send(sender, createPreVoteRequest());
+      messenger.send(sender, createPreVoteRequest());
     }
   }
 
@@ -89,41 +114,39 @@ public final class Campaign {
    */
   private boolean mayBeUnableToReceive() {
     return wasLastLeader
-        && !context.peers.hasHeardAnyPeerSince(
-            context.leaderContact.getLossTime() - context.timing.electionTimeout());
+        && !peers.hasHeardAnyPeerSince(leaderContact.getLossTime() - timing.electionTimeout());
   }
 
   private Message.VoteRequest createPreVoteRequest() {
-    return new Message.VoteRequest(true, context.getTerm().next(), log.getLastPosition());
+    return new Message.VoteRequest(true, state.getTerm().next(), log.getLastPosition());
   }
 
   /** Leaves the candidate that this process supports time to win. */
   public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
     // Of two equal candidates that ask each other at once, exactly one goes on.
     if (request.lastPosition().isAfter(log.getLastPosition())
-        || candidate.name().compareTo(context.getName()) < 0) {
+        || candidate.name().compareTo(state.getName()) < 0) {
       preVotes = null;
     }
-    postponeBy(
-        request.preVote() ? context.timing.heartbeatInterval() : context.timing.electionTimeout());
+    postponeBy(request.preVote() ? timing.heartbeatInterval() : timing.electionTimeout());
   }
 
   public void onTimeoutNow(Term term) {
-    if (term.equals(context.getTerm()) && canCampaign()) {
+    if (term.equals(state.getTerm()) && canCampaign()) {
       startElection("the leader handed over");
     }
   }
 
   public void onVoteResponse(Peer voter, Envelope envelope, Message.VoteResponse response) {
     if (!response.granted()) {
-      context.observeTerm(envelope.term());
-      if (votes != null && !response.preVote() && response.term().equals(context.getTerm())) {
+      state.observeTerm(envelope.term());
+      if (votes != null && !response.preVote() && response.term().equals(state.getTerm())) {
         onRefusal(voter);
       }
       return;
     }
     Set<MemberName> granted = response.preVote() ? preVotes : votes;
-    Term expectedTerm = response.preVote() ? context.getTerm().next() : context.getTerm();
+    Term expectedTerm = response.preVote() ? state.getTerm().next() : state.getTerm();
     if (granted == null
         || !response.term().equals(expectedTerm)
         || !getMembership().isVoter(voter.name(), envelope.generation())) {
@@ -132,7 +155,7 @@ public final class Campaign {
     granted.add(voter.name());
     if (!response.preVote()) {
       countVotes();
-    } else if (isQuorum(granted) && canCampaign() && !context.leaderContact.hasLeader()) {
+    } else if (isQuorum(granted) && canCampaign() && !leaderContact.hasLeader()) {
       startElection("no leader was heard");
     }
   }
@@ -140,8 +163,8 @@ public final class Campaign {
   /** Retries soon if the vote is split: the connected members that have not refused are too few. */
   private void onRefusal(Peer voter) {
     refusals.add(voter.name());
-    Set<MemberName> undecided = new HashSet<>(Set.of(context.getName()));
-    context.peers.getConnectedPeers().forEach(peer -> undecided.add(peer.name()));
+    Set<MemberName> undecided = new HashSet<>(Set.of(state.getName()));
+    peers.getConnectedPeers().forEach(peer -> undecided.add(peer.name()));
     undecided.removeAll(refusals);
     if (!isQuorum(undecided)) {
       retryTime = Timers.LONG_AGO;
@@ -150,26 +173,27 @@ public final class Campaign {
   }
 
   private void startElection(String reason) {
-    context.voteFor(context.getTerm().next(), context.getGeneration());
-    context.emitEvent(
-        ReplicaEvent.Kind.ELECTION_STARTED, "term " + context.getTerm() + ": " + reason);
+    state.becomeCandidate();
+    events.emitEvent(ReplicaEvent.Kind.ELECTION_STARTED, "term " + state.getTerm() + ": " + reason);
     // Votes wait for the voters' disks, so only a refusal is a reason to retry early.
-    postponeBy(context.timing.electionTimeout() + 2 * drawRetryDelay());
+    postponeBy(timing.electionTimeout() + 2 * drawRetryDelay());
     refusals.clear();
     Set<MemberName> termVotes = new HashSet<>();
     votes = termVotes;
-    context.broadcast(new Message.VoteRequest(false, context.getTerm(), log.getLastPosition()));
-    context.writes.runWhenDurable(() -> {
-      termVotes.add(context.getName());
-      countVotes();
-    });
+    messenger.broadcast(new Message.VoteRequest(false, state.getTerm(), log.getLastPosition()));
+    state
+        .getWrites()
+        .runWhenDurable(() -> {
+          termVotes.add(state.getName());
+          countVotes();
+        });
   }
 
   private void countVotes() {
     if (votes != null
-        && votes.contains(context.getName())
+        && votes.contains(state.getName())
         && isQuorum(votes)
-        && !context.leaderContact.hasLeader()) {
+        && !leaderContact.hasLeader()) {
       cancel();
       onElected.run();
     }
@@ -182,40 +206,39 @@ public final class Campaign {
   private boolean canCampaign() {
     return admissionState.isProven()
         && log.hasStore()
-        && !context.isLeaving()
-        && !context.isStorageStalled();
+        && !state.isLeaving()
+        && !state.isStorageStalled();
   }
 
   /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */
   private long getStagger() {
     Membership membership = getMembership();
-    Seat ownSeat = requireNonNull(membership.findSeat(context.getName()));
+    Seat ownSeat = requireNonNull(membership.findSeat(state.getName()));
     Comparator<Seat> order =
-        Comparator.comparingInt(context::countLeadersAt)
-            .thenComparingInt(seat -> context.getRank(membership, seat));
+        Comparator.comparingInt(leaderCounter::countLeadersBeside)
+            .thenComparingInt(seat -> membership.getRank(state.getIdentity().group(), seat));
     int earlierCandidateCount =
         membership.countSeats(
             seat -> isPossibleCandidate(seat) && order.compare(seat, ownSeat) < 0);
     return (earlierCandidateCount + (isWarm.getAsBoolean() ? 0 : 2))
-        * context.timing.heartbeatInterval()
+        * timing.heartbeatInterval()
         / 8;
   }
 
   private boolean isPossibleCandidate(Seat seat) {
     return seat.isVoter()
         && !seat.isWitness()
-        && context.peers.getConnectedPeers().stream()
-            .anyMatch(peer -> peer.name().equals(seat.name()));
+        && peers.getConnectedPeers().stream().anyMatch(peer -> peer.name().equals(seat.name()));
   }
 
   private long drawRetryDelay() {
-    return context.drawBackoff(
-        (context.timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT));
+    return timers.drawBackoff(
+        (timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT));
   }
 
   private void postponeBy(long delay) {
-    retryTime = Math.max(retryTime, context.timers.now() + delay);
-    context.timers.scheduleReview(retryTime);
+    retryTime = Math.max(retryTime, timers.now() + delay);
+    timers.scheduleReview(retryTime);
   }
 
   private Membership getMembership() {

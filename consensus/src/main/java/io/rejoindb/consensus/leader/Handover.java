@@ -9,9 +9,13 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
@@ -21,11 +25,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Transfers leadership: waits until the target has the whole log, then tells it to campaign. */
-final class Handover {
+public final class Handover {
   /** A voter that is not warm is a worse target than one beside another leader, but not two. */
   private static final double COLD_LOAD = 1.5;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Messenger messenger;
+  private final EventEmitter events;
+  private final LeaderCounter leaderCounter;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private @Nullable Progress target;
@@ -33,8 +42,20 @@ final class Handover {
   private boolean targetTold;
   private long deadline = Timers.LONG_AGO;
 
-  Handover(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
-    this.context = context;
+  public Handover(
+      ReplicaState state,
+      Timers timers,
+      Messenger messenger,
+      EventEmitter events,
+      LeaderCounter leaderCounter,
+      ReplicatedLog log,
+      ProgressTable followers) {
+    this.state = state;
+    this.timers = timers;
+    this.messenger = messenger;
+    this.events = events;
+    this.leaderCounter = leaderCounter;
+    this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
   }
@@ -45,7 +66,7 @@ final class Handover {
 
   /** Returns the target if this process has voted for it, which shows that it campaigns. */
   @Nullable Peer findCampaigningTarget() {
-    GenerationId votedFor = context.state.getCurrent().votedFor();
+    GenerationId votedFor = state.getCurrent().votedFor();
     return target != null && votedFor != null && votedFor.equals(target.getGeneration())
         ? target.getPeer()
         : null;
@@ -53,7 +74,7 @@ final class Handover {
 
   /** Returns whether the leader has served for a while since the last attempt timed out. */
   boolean isRetryDue() {
-    return !isActive() && context.timers.isDue(deadline + context.timing.electionTimeout());
+    return !isActive() && timers.isDue(deadline + timing.electionTimeout());
   }
 
   /** Starts a transfer to {@code name}, or to the best voter if that is null. */
@@ -81,9 +102,9 @@ final class Handover {
     }
     target = best.get();
     targetTold = false;
-    deadline = context.timers.now() + context.timing.electionTimeout();
-    context.timers.requestReview();
-    context.emitEvent(ReplicaEvent.Kind.TRANSFER_STARTED, target.getPeer().name(), reason);
+    deadline = timers.now() + timing.electionTimeout();
+    timers.requestReview();
+    events.emitEvent(ReplicaEvent.Kind.TRANSFER_STARTED, target.getPeer().name(), reason);
     return RequestResult.accept("transferring leadership to " + target.getPeer().name());
   }
 
@@ -95,7 +116,7 @@ final class Handover {
   /** Returns how slow {@code voter} would be as the leader, in leaders on its machine. */
   private double estimateLoad(Progress voter) {
     boolean isWarm = voter.getReport().has(Report.Flag.WARM);
-    return context.countLeadersAt(getSeat(voter)) + (isWarm ? 0 : COLD_LOAD);
+    return leaderCounter.countLeadersBeside(getSeat(voter)) + (isWarm ? 0 : COLD_LOAD);
   }
 
   private Seat getSeat(Progress voter) {
@@ -105,12 +126,12 @@ final class Handover {
   /** A rolling restart in ascending or descending seat order reaches the farthest seat last. */
   private int getSeatDistance(Progress voter) {
     List<MemberName> names = followers.getMembership().seats().stream().map(Seat::name).toList();
-    return Math.abs(names.indexOf(voter.getPeer().name()) - names.indexOf(context.getName()));
+    return Math.abs(names.indexOf(voter.getPeer().name()) - names.indexOf(state.getName()));
   }
 
   void review() {
-    if (target != null && context.timers.isDue(deadline)) {
-      context.emitEvent(
+    if (target != null && timers.isDue(deadline)) {
+      events.emitEvent(
           ReplicaEvent.Kind.TRANSFER_TIMED_OUT,
           target.getPeer().name(),
           "it did not take over within the election timeout");
@@ -122,7 +143,7 @@ final class Handover {
   void flush() {
     if (target != null && !targetTold && target.getMatchIndex().equals(log.getLastIndex())) {
       targetTold = true;
-      context.send(target.getPeer(), new Message.TimeoutNow());
+      messenger.send(target.getPeer(), new Message.TimeoutNow());
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.rejoindb.consensus.leader;
 
 import io.rejoindb.consensus.clock.ClockQuorum;
-import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;
@@ -15,19 +14,23 @@ import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.reads.ReadRounds;
 import io.rejoindb.consensus.replication.CommitThrottle;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership, won by an election or by a recovery. */
-final class Leader {
-  private final ReplicaContext context;
+public final class Leader {
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final Term term;
   private final LogIndex firstIndex;
@@ -44,21 +47,33 @@ final class Leader {
   private QuorumMonitor.State quorumState = QuorumMonitor.State.LIVE;
 
   /** Starts the term, whose first entry is the last one in {@code log}. */
-  Leader(ReplicaContext context, ReplicatedLog log, LocalClock clock) {
-    this.context = context;
+  public Leader(
+      ReplicaState state,
+      Timers timers,
+      ReplicatedLog log,
+      ProgressTable followers,
+      QuorumMonitor quorumMonitor,
+      Replicator replicator,
+      WitnessReplicator witnessReplicator,
+      MembershipPlanner planner,
+      Handover handover,
+      ClockQuorum clockQuorum) {
+    this.state = state;
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.log = log;
-    this.term = context.getTerm();
+    this.term = state.getTerm();
     this.firstIndex = log.getLastIndex();
-    this.startTime = context.timers.now();
-    this.followers = new ProgressTable(context, log);
-    this.quorumMonitor = new QuorumMonitor(context, followers);
-    this.replicator = new Replicator(context, log, followers, clock);
-    this.witnessReplicator = new WitnessReplicator(context, log, followers);
-    this.throttle = new CommitThrottle(context, followers);
-    this.planner = new MembershipPlanner(context, log, followers);
-    this.reads = new ReadRounds(context, followers);
-    this.handover = new Handover(context, log, followers);
-    this.clockQuorum = new ClockQuorum(context, clock, followers);
+    this.startTime = timers.now();
+    this.followers = followers;
+    this.quorumMonitor = quorumMonitor;
+    this.replicator = replicator;
+    this.witnessReplicator = witnessReplicator;
+    this.throttle = new CommitThrottle(timers, followers);
+    this.planner = planner;
+    this.reads = new ReadRounds(timers, followers);
+    this.handover = handover;
+    this.clockQuorum = clockQuorum;
     followers.startTerm();
   }
 
@@ -104,7 +119,7 @@ final class Leader {
       replicator.onResponse(progress, generation, response);
       clockQuorum.recordSample(progress, response.clockSample());
       if (!settled) {
-        context.timers.requestReview();
+        timers.requestReview();
       }
     }
   }
@@ -119,7 +134,7 @@ final class Leader {
           || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {
         // Followers become proven by learning of this commit, so it does not wait for a heartbeat.
         followers.getAll().forEach(Progress::requestMessage);
-        context.timers.requestReview();
+        timers.requestReview();
       }
       log.commitTo(agreedIndex);
     }
@@ -160,8 +175,7 @@ final class Leader {
    * before it commits, so only another recovery makes them count.
    */
   List<MemberName> listUnpreparedVoters() {
-    if (!isRecoveryUncommitted()
-        || !context.timers.isDue(startTime + context.timing.witnessDelay())) {
+    if (!isRecoveryUncommitted() || !timers.isDue(startTime + timing.witnessDelay())) {
       return List.of();
     }
     Membership membership = followers.getMembership();
@@ -213,10 +227,10 @@ final class Leader {
   }
 
   private @Nullable String findHandoverReason() {
-    if (context.isLeaving()) {
+    if (state.isLeaving()) {
       return "the leader is shutting down";
     }
-    return context.isStorageStalled() ? "the leader's volume is stalled" : null;
+    return state.isStorageStalled() ? "the leader's volume is stalled" : null;
   }
 
   /**

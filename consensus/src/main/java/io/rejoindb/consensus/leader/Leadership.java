@@ -3,7 +3,6 @@ package io.rejoindb.consensus.leader;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
@@ -15,27 +14,36 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ProposalTracker;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the {@link Leader} while there is one, and the sessions in which it serves clients. */
 public final class Leadership {
   private static final byte[] EMPTY_PAYLOAD = {};
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final EventEmitter events;
+  private final ReplicaListener listener;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
-  private final LocalClock clock;
+  private final Supplier<Leader> leaderFactory;
   private final ProposalTracker proposals;
   private @Nullable Leader leader;
   private @Nullable ServingSession session;
@@ -44,18 +52,23 @@ public final class Leadership {
   private long successorDeadline;
 
   public Leadership(
-      ReplicaContext context, ReplicatedLog log, AdmissionState admissionState, LocalClock clock) {
-    this.context = context;
+      ReplicaState state,
+      Timers timers,
+      EventEmitter events,
+      ReplicaListener listener,
+      ReplicatedLog log,
+      AdmissionState admissionState,
+      Supplier<Leader> leaderFactory) {
+    this.state = state;
+    this.timers = timers;
+    this.events = events;
+    this.listener = listener;
+    this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
-    this.clock = clock;
-    this.proposals = new ProposalTracker(context, log);
-    context.addRoleReset(() ->
-        stepDown(
-            context.isStopped()
-                ? "the process stops"
-                : "term " + context.getTerm() + " has begun"));
-    context.addRoleReset(proposals::flush);
+    this.leaderFactory = leaderFactory;
+    this.proposals = new ProposalTracker(state, timers, log);
+    state.addRoleListener(this::onRoleEnded);
   }
 
   public boolean isLeading() {
@@ -73,7 +86,7 @@ public final class Leadership {
 
   /** Returns the process that this one has just handed over to, and which may not lead yet. */
   public @Nullable Peer findSuccessor() {
-    return successor == null || context.timers.isDue(successorDeadline) ? null : successor;
+    return successor == null || timers.isDue(successorDeadline) ? null : successor;
   }
 
   public void startAfterElection() {
@@ -90,24 +103,25 @@ public final class Leadership {
         "a term has one leader",
         firstEntry);
     log.append(List.of(firstEntry));
-    leader = new Leader(context, log, clock);
-    context.leaderContact.recordContact(context.getSelf());
-    context.emitEvent(ReplicaEvent.Kind.BECAME_LEADER, "term " + context.getTerm() + ": " + reason);
+    state.becomeLeader();
+    leader = leaderFactory.get();
+    events.emitEvent(ReplicaEvent.Kind.BECAME_LEADER, "term " + state.getTerm() + ": " + reason);
   }
 
-  private void stepDown(String reason) {
+  private void onRoleEnded(String reason) {
     Leader former = leader;
     successor = former == null ? null : former.getHandover().findCampaigningTarget();
     if (former != null) {
       leader = null;
-      successorDeadline = context.timers.now() + context.timing.electionTimeout();
+      successorDeadline = timers.now() + timing.electionTimeout();
       endSession();
       former.close();
       proposals.onLeadershipEnded(former.getTerm());
-      context.leaderContact.clearLeader();
-      context.emitEvent(
+
+      events.emitEvent(
           ReplicaEvent.Kind.STEPPED_DOWN, "from term " + former.getTerm() + ": " + reason);
     }
+    proposals.flush();
   }
 
   public void propose(ServingSession callerSession, byte[] payload, ProposalCallback callback) {
@@ -129,7 +143,7 @@ public final class Leadership {
   }
 
   public void onAppendResponse(Peer peer, Envelope envelope, Message.AppendResponse response) {
-    context.observeTerm(envelope.term());
+    state.observeTerm(envelope.term());
     if (leader != null && envelope.term().equals(leader.getTerm())) {
       leader.onAppendResponse(peer, envelope.generation(), response);
     }
@@ -139,7 +153,7 @@ public final class Leadership {
     if (leader == null) {
       return rejectAsFollower();
     }
-    return context.getName().equals(target)
+    return state.getName().equals(target)
         ? RequestResult.accept(target + " leads already")
         : leader.getHandover().start(target, "it was requested");
   }
@@ -151,7 +165,7 @@ public final class Leadership {
   }
 
   private RequestResult rejectAsFollower() {
-    return RequestResult.reject(context.getName() + " is not the leader");
+    return RequestResult.reject(state.getName() + " is not the leader");
   }
 
   public List<FollowerStatus> describeFollowers() {
@@ -171,7 +185,7 @@ public final class Leadership {
     // changes that remove the former leader from delaying it by one commit each.
     updateSession();
     if (leader != null && !leader.review()) {
-      stepDown("no quorum answers");
+      state.becomeFollower("no quorum answers");
     }
   }
 
@@ -183,7 +197,8 @@ public final class Leadership {
   public void abandonStalledRecovery(BooleanSupplier canRecover) {
     List<MemberName> unpreparedVoters = leader == null ? List.of() : leader.listUnpreparedVoters();
     if (!unpreparedVoters.isEmpty() && canRecover.getAsBoolean()) {
-      stepDown("the recovery has not committed, and is repeated to include " + unpreparedVoters);
+      state.becomeFollower(
+          "the recovery has not committed, and is repeated to include " + unpreparedVoters);
     }
   }
 
@@ -203,19 +218,19 @@ public final class Leadership {
       session =
           new ServingSession(
               ++sessionCount,
-              requireNonNull(context.getHistory()),
+              requireNonNull(state.getHistory()),
               leader.getTerm(),
               log.getLastIndex());
-      context.ports.listener().onServingStarted(session);
-      context.timers.requestReview();
+      listener.onServingStarted(session);
+      timers.requestReview();
     }
   }
 
   private void endSession() {
     if (session != null) {
       session = null;
-      context.ports.listener().onServingStopped();
-      context.timers.requestReview();
+      listener.onServingStopped();
+      timers.requestReview();
     }
   }
 }

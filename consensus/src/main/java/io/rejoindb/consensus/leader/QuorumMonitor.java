@@ -2,9 +2,10 @@ package io.rejoindb.consensus.leader;
 
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.SilenceTimeout;
 import io.rejoindb.consensus.state.Timers;
 
 /**
@@ -12,7 +13,7 @@ import io.rejoindb.consensus.state.Timers;
  * can wait: followers that do not hear it elect another regardless, and slow followers would be as
  * slow under any leader.
  */
-final class QuorumMonitor {
+public final class QuorumMonitor {
   enum State {
     LIVE,
     /** The leader keeps its term and replicates, but does not serve. */
@@ -21,35 +22,39 @@ final class QuorumMonitor {
     LOST
   }
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final SilenceTimeout silenceTimeout;
+  private final Timing timing;
   private final ProgressTable followers;
   private final long earliestLossTime;
 
   /** Since when the followers that answered within the election timeout have been too few. */
   private long lossTime = Timers.NEVER;
 
-  QuorumMonitor(ReplicaContext context, ProgressTable followers) {
-    this.context = context;
+  public QuorumMonitor(Timers timers, SilenceTimeout silenceTimeout, ProgressTable followers) {
+    this.timers = timers;
+    this.silenceTimeout = silenceTimeout;
+    this.timing = timers.getTiming();
     this.followers = followers;
-    this.earliestLossTime = context.timers.now() + context.timing.electionTimeout();
+    this.earliestLossTime = timers.now() + timing.electionTimeout();
   }
 
   State checkQuorum(boolean recoveryUncommitted) {
-    long now = context.timers.now();
-    long electionTimeout = context.timing.electionTimeout();
+    long now = timers.now();
+    long electionTimeout = timing.electionTimeout();
     if (hasLiveQuorum(recoveryUncommitted)) {
       if (lossTime <= now) {
-        context.silenceTimeout.recordSilence(electionTimeout + now - lossTime);
+        silenceTimeout.recordSilence(electionTimeout + now - lossTime);
       }
       lossTime = Timers.NEVER;
       return State.LIVE;
     }
     lossTime = Math.min(lossTime, Math.max(now, earliestLossTime));
-    long extension = context.silenceTimeout.getNanos() - electionTimeout;
-    if (!context.timers.isDue(lossTime + extension)) {
+    long extension = silenceTimeout.getNanos() - electionTimeout;
+    if (!timers.isDue(lossTime + extension)) {
       return State.LIVE;
     }
-    return context.timers.isDue(lossTime + getGracePeriod()) ? State.LOST : State.SILENT;
+    return timers.isDue(lossTime + getGracePeriod()) ? State.LOST : State.SILENT;
   }
 
   /**
@@ -61,8 +66,8 @@ final class QuorumMonitor {
       return 0;
     }
     return followers.getAll().stream().anyMatch(Progress::isAlive)
-        ? context.silenceTimeout.getMaximum() - context.timing.electionTimeout()
-        : context.timing.heartbeatInterval();
+        ? silenceTimeout.getMaximum() - timing.electionTimeout()
+        : timing.heartbeatInterval();
   }
 
   private boolean hasLiveQuorum(boolean recoveryUncommitted) {

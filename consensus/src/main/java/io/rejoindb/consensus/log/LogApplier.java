@@ -4,7 +4,7 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 
@@ -17,7 +17,8 @@ public final class LogApplier {
   private static final int MAX_DEFERRED_ENTRY_COUNT = 16;
   private static final int MAX_DEFERRED_BYTE_COUNT = 256 << 10;
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final ReplicaStorage storage;
   private final ReplicatedLog log;
   private LogIndex submittedIndex;
   private LogIndex appliedIndex;
@@ -26,8 +27,10 @@ public final class LogApplier {
   private boolean reading;
   private long installCount;
 
-  public LogApplier(ReplicaContext context, ReplicatedLog log, LogIndex appliedIndex) {
-    this.context = context;
+  public LogApplier(
+      Timers timers, ReplicaStorage storage, ReplicatedLog log, LogIndex appliedIndex) {
+    this.timers = timers;
+    this.storage = storage;
     this.log = log;
     this.submittedIndex = appliedIndex;
     this.appliedIndex = appliedIndex;
@@ -110,19 +113,16 @@ public final class LogApplier {
     long startInstallCount = installCount;
     submittedIndex = lastIndex;
     if (pendingBatchCount++ == 0) {
-      lastProgressTime = context.timers.now();
+      lastProgressTime = timers.now();
     }
-    context
-        .ports
-        .storage()
-        .applyEntries(
-            entries,
-            () -> {
-              pendingBatchCount--;
-              lastProgressTime = context.timers.now();
-              if (installCount == startInstallCount) {
-                appliedIndex = lastIndex;
-              }
-            });
+    storage.applyEntries(
+        entries,
+        () -> {
+          pendingBatchCount--;
+          lastProgressTime = timers.now();
+          if (installCount == startInstallCount) {
+            appliedIndex = lastIndex;
+          }
+        });
   }
 }

@@ -8,7 +8,10 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +23,10 @@ public final class ReplicatedLog implements LogView {
   /** Beyond this, durable entries leave the cache even if a slow consumer still needs them. */
   private static final long MAX_CACHED_BYTE_COUNT = 32L << 20;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final EventEmitter events;
+  private final ReplicaStorage storage;
   private final List<MembershipEntry> memberships = new ArrayList<>();
   private final EntryCache cache = new EntryCache();
   private TermIndex terms;
@@ -33,8 +39,16 @@ public final class ReplicatedLog implements LogView {
   private boolean installing;
   private boolean hasStore;
 
-  public ReplicatedLog(ReplicaContext context, LogSummary summary) {
-    this.context = context;
+  public ReplicatedLog(
+      ReplicaState state,
+      Timers timers,
+      EventEmitter events,
+      ReplicaStorage storage,
+      LogSummary summary) {
+    this.state = state;
+    this.timers = timers;
+    this.events = events;
+    this.storage = storage;
     terms = new TermIndex(summary);
     memberships.addAll(summary.memberships());
     durableIndex = summary.lastIndex();
@@ -107,7 +121,7 @@ public final class ReplicatedLog implements LogView {
 
   /** Returns the position that the leader's next entry gets. */
   public LogPosition getNextPosition() {
-    return new LogPosition(context.getTerm(), getLastIndex().next());
+    return new LogPosition(state.getTerm(), getLastIndex().next());
   }
 
   /**
@@ -130,17 +144,16 @@ public final class ReplicatedLog implements LogView {
       cache.add(entry);
       if (entry instanceof MembershipEntry membership) {
         memberships.add(membership);
-        context.timers.requestReview();
+        timers.requestReview();
       }
     }
     LogIndex lastIndex = getLastIndex();
     long submittedRewriteCount = rewriteCount;
-    context
-        .ports
-        .storage()
-        .appendEntries(
-            entries,
-            context.writes.trackWrite(() -> {
+    storage.appendEntries(
+        entries,
+        state
+            .getWrites()
+            .trackWrite(() -> {
               if (rewriteCount == submittedRewriteCount) {
                 durableIndex = advanceIndex(durableIndex, lastIndex);
               }
@@ -166,17 +179,14 @@ public final class ReplicatedLog implements LogView {
             + " conflict with the recovery at "
             + recoveryPosition
             + ", which did not see them; a copy stays in a set-aside-log directory of the volume";
-    context
-        .ports
-        .storage()
-        .setEntriesAside(recoveryPosition.index(), context.writes.trackWrite(() -> {}));
-    context.emitEvent(ReplicaEvent.Kind.LOG_SET_ASIDE, detail);
+    storage.setEntriesAside(recoveryPosition.index(), state.getWrites().trackWrite(() -> {}));
+    events.emitEvent(ReplicaEvent.Kind.LOG_SET_ASIDE, detail);
   }
 
   private void truncateAfter(LogIndex lastIndex) {
     checkInvariant(
         lastIndex.isAtLeast(commitIndex), "committed entries are never truncated", lastIndex);
-    context.emitEvent(
+    events.emitEvent(
         ReplicaEvent.Kind.LOG_TRUNCATED,
         "dropped uncommitted entries " + lastIndex.next() + " to " + getLastIndex());
     terms.truncateAfter(lastIndex);
@@ -184,7 +194,7 @@ public final class ReplicatedLog implements LogView {
     memberships.removeIf(membership -> membership.index().isAfter(lastIndex));
     durableIndex = durableIndex.min(lastIndex);
     rewriteCount++;
-    context.timers.requestReview();
+    timers.requestReview();
   }
 
   public void commitTo(LogIndex index) {
@@ -195,7 +205,7 @@ public final class ReplicatedLog implements LogView {
   /** Returns the later index, and requests a review if the step may pass a membership. */
   private LogIndex advanceIndex(LogIndex from, LogIndex to) {
     if (to.isAfter(from) && !memberships.isEmpty() && memberships.getLast().index().isAfter(from)) {
-      context.timers.requestReview();
+      timers.requestReview();
     }
     return from.max(to);
   }
@@ -215,21 +225,18 @@ public final class ReplicatedLog implements LogView {
    */
   public void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
-    context
-        .ports
-        .storage()
-        .readEntries(
-            firstIndex,
-            lastIndex.min(durableIndex),
-            maxByteCount,
-            entries -> {
-              if (!context.isStopped()) {
-                onRead.accept(
-                    entries.stream().allMatch(entry -> contains(entry.position()))
-                        ? entries
-                        : List.of());
-              }
-            });
+    storage.readEntries(
+        firstIndex,
+        lastIndex.min(durableIndex),
+        maxByteCount,
+        entries -> {
+          if (!state.isStopped()) {
+            onRead.accept(
+                entries.stream().allMatch(entry -> contains(entry.position()))
+                    ? entries
+                    : List.of());
+          }
+        });
   }
 
   /** Frees the durable entries up to {@code consumedIndex}, and more if the cache is too large. */
@@ -259,7 +266,7 @@ public final class ReplicatedLog implements LogView {
   /** Deletes the state machine. The log stays, for votes and recovery reports. */
   public void discardStore(Runnable onDiscarded) {
     hasStore = false;
-    context.ports.storage().discardStore(onDiscarded);
+    storage.discardStore(onDiscarded);
   }
 
   /** Replaces the whole log by that of the staged image. */
@@ -277,14 +284,13 @@ public final class ReplicatedLog implements LogView {
     memberships.addAll(summary.memberships());
     durableIndex = LogIndex.ZERO;
     commitIndex = commitIndex.max(summary.appliedIndex());
-    context
-        .ports
-        .storage()
-        .installImage(
-            context.writes.trackWrite(() -> {
+    storage.installImage(
+        state
+            .getWrites()
+            .trackWrite(() -> {
               installing = false;
               durableIndex = summary.lastIndex();
-              context.timers.requestReview();
+              timers.requestReview();
               onInstalled.run();
             }));
   }

@@ -6,15 +6,15 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.WitnessRecord;
-import io.rejoindb.consensus.state.PersistentState;
+import io.rejoindb.consensus.state.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The one position and the memberships that a witness keeps in place of a log. */
 public final class WitnessLog implements LogView {
-  private final PersistentState state;
+  private final ReplicaState state;
 
-  public WitnessLog(PersistentState state) {
+  public WitnessLog(ReplicaState state) {
     this.state = state;
   }
 
@@ -68,10 +68,7 @@ public final class WitnessLog implements LogView {
       committed = offered;
     }
     LogIndex commitIndex = getCommitIndex().max(update.commitIndex().min(position.index()));
-    state.update(
-        state
-            .getCurrent()
-            .withWitnessRecord(new WitnessRecord(position, membership, commitIndex, committed)));
+    state.saveWitnessRecord(new WitnessRecord(position, membership, commitIndex, committed));
   }
 
   private static LogPosition getPosition(DurableState source) {

@@ -1,22 +1,34 @@
 package io.rejoindb.consensus.member;
 
 import io.rejoindb.consensus.bootstrap.PlanActivation;
+import io.rejoindb.consensus.clock.ClockQuorum;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
+import io.rejoindb.consensus.leader.Handover;
+import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;
+import io.rejoindb.consensus.leader.QuorumMonitor;
 import io.rejoindb.consensus.log.LogApplier;
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.recovery.Assessor;
 import io.rejoindb.consensus.recovery.Coordinator;
+import io.rejoindb.consensus.recovery.ForcedRecovery;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.replication.Follower;
 import io.rejoindb.consensus.replication.ImageFetcher;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.replication.LeaderLink;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.replication.Replicator;
+import io.rejoindb.consensus.replication.WitnessReplicator;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import java.util.Set;
 
 /** A member that stores the log, and so can lead and coordinate. */
@@ -31,31 +43,87 @@ public final class DataMember implements MemberBehavior {
   public final Coordinator coordinator;
   public final PlanActivation activation;
 
-  private final ReplicaContext context;
+  private final SharedComponents shared;
+  private final ReplicaState state;
+  private final Timers timers;
   private final AdmissionState admissionState;
   private final Follower follower;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
+  private boolean machineContended;
 
   DataMember(
-      ReplicaContext context,
+      SharedComponents shared,
       ReplicatedLog log,
       AdmissionState admissionState,
       Announcer announcer) {
-    this.context = context;
+    this.shared = shared;
+    this.state = shared.state();
+    this.timers = shared.timers();
     this.log = log;
     this.admissionState = admissionState;
-    applier = new LogApplier(context, log, log.getCommitIndex());
-    clock = new LocalClock(context);
-    leadership = new Leadership(context, log, admissionState, clock);
-    follower = new Follower(context, log, clock);
-    imageFetcher = new ImageFetcher(context, log, applier);
+    applier = new LogApplier(timers, shared.ports().storage(), log, log.getCommitIndex());
+    clock = new LocalClock(state, timers, shared.ports().listener(), shared.ports().wallClock());
+    leadership =
+        new Leadership(
+            state,
+            timers,
+            shared.events(),
+            shared.ports().listener(),
+            log,
+            admissionState,
+            this::createLeader);
+    follower =
+        new Follower(
+            state,
+            shared.events(),
+            log,
+            clock,
+            new LeaderLink(state, timers, shared.messenger(), log, clock::createSample));
+    imageFetcher =
+        new ImageFetcher(
+            state,
+            timers,
+            shared.leaderContact(),
+            shared.events(),
+            shared.ports().storage(),
+            log,
+            applier);
     campaign =
-        new Campaign(context, log, admissionState, this::isWarm, leadership::startAfterElection);
+        new Campaign(
+            state,
+            timers,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.messenger(),
+            shared.events(),
+            shared.ports().leaderCounter(),
+            log,
+            admissionState,
+            this::isWarm,
+            leadership::startAfterElection);
     coordinator =
         new Coordinator(
-            context, log, admissionState, announcer, imageFetcher, leadership::startAfterRecovery);
-    activation = new PlanActivation(context, log);
+            state,
+            timers,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.messenger(),
+            shared.events(),
+            log,
+            announcer,
+            new Assessor(
+                state,
+                timers,
+                shared.peers(),
+                shared.messenger(),
+                shared.ports().watermarks(),
+                log,
+                admissionState,
+                imageFetcher),
+            new ForcedRecovery(state, timers, shared.events(), shared.ports().random()),
+            leadership::startAfterRecovery);
+    activation = new PlanActivation(state, shared.events(), log);
   }
 
   @Override
@@ -122,7 +190,7 @@ public final class DataMember implements MemberBehavior {
     if (coordinator.isPreparing()) {
       flags.add(Report.Flag.PREPARING);
     }
-    if (admissionState.isMatching() && !context.isLeaving() && !context.isStorageStalled()) {
+    if (admissionState.isMatching() && !state.isLeaving() && !state.isStorageStalled()) {
       flags.add(Report.Flag.CAN_COORDINATE);
     }
     if (isWarm()) {
@@ -130,14 +198,49 @@ public final class DataMember implements MemberBehavior {
     }
   }
 
+  public void setMachineContended(boolean contended) {
+    machineContended = contended;
+  }
+
+  private Leader createLeader() {
+    ProgressTable followers = new ProgressTable(state, timers, shared.peers(), log);
+    return new Leader(
+        state,
+        timers,
+        log,
+        followers,
+        new QuorumMonitor(timers, shared.silenceTimeout(), followers),
+        new Replicator(
+            state,
+            timers,
+            shared.messenger(),
+            shared.ports().storage(),
+            shared.ports().random(),
+            log,
+            followers,
+            clock),
+        new WitnessReplicator(state, timers, shared.messenger(), log, followers),
+        new MembershipPlanner(
+            state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),
+        new Handover(
+            state,
+            timers,
+            shared.messenger(),
+            shared.events(),
+            shared.ports().leaderCounter(),
+            log,
+            followers),
+        new ClockQuorum(timers, shared.ports().listener(), clock, followers));
+  }
+
   boolean isApplyStalled() {
-    return context.timers.isDue(
-        applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * context.timing.storageTimeout());
+    return timers.isDue(
+        applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * timers.getTiming().storageTimeout());
   }
 
   private boolean isWarm() {
-    return context.timers.now() >= context.timing.warmUpTime()
+    return timers.now() >= timers.getTiming().warmUpTime()
         && !applier.isLagging()
-        && !context.isMachineContended();
+        && !machineContended;
   }
 }

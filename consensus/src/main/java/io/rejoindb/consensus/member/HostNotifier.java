@@ -6,21 +6,40 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.port.LeaderHint;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.port.Network;
+import io.rejoindb.consensus.port.ReplicaListener;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the host when the membership's addresses or the leader that clients should use change. */
 final class HostNotifier {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Network network;
+  private final ReplicaListener listener;
   private final LogView log;
   private final @Nullable Leadership leadership;
   private @Nullable MembershipEntry membership;
   private @Nullable LeaderHint leaderHint;
   private @Nullable LeaderHint redirectTarget;
 
-  HostNotifier(ReplicaContext context, LogView log, @Nullable Leadership leadership) {
-    this.context = context;
+  HostNotifier(
+      ReplicaState state,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Network network,
+      ReplicaListener listener,
+      LogView log,
+      @Nullable Leadership leadership) {
+    this.state = state;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.network = network;
+    this.listener = listener;
     this.log = log;
     this.leadership = leadership;
   }
@@ -34,7 +53,7 @@ final class HostNotifier {
     if (latest != null
         && (membership == null || !membership.position().equals(latest.position()))) {
       membership = latest;
-      context.ports.network().setMembership(latest.membership());
+      network.setMembership(latest.membership());
     }
     leaderHint = findLeaderHint();
     // A former leader's clients connect to its successor during the election, not after it.
@@ -44,23 +63,23 @@ final class HostNotifier {
             : createHint(leadership.findSuccessor());
     if (!Objects.equals(hint, redirectTarget)) {
       redirectTarget = hint;
-      context.ports.listener().onLeaderChanged(hint);
+      listener.onLeaderChanged(hint);
     }
   }
 
   private @Nullable LeaderHint findLeaderHint() {
     if (leadership != null && leadership.isServing()) {
-      return new LeaderHint(context.getName(), context.identity.address(), context.getTerm());
+      return new LeaderHint(state.getName(), state.getIdentity().address(), state.getTerm());
     }
     return leadership != null && leadership.isQuorumSilent()
         ? null
-        : createHint(context.leaderContact.findLeader());
+        : createHint(leaderContact.findLeader());
   }
 
   private @Nullable LeaderHint createHint(@Nullable Peer leader) {
-    Report report = leader == null ? null : context.peers.findReport(leader);
+    Report report = leader == null ? null : peers.findReport(leader);
     return leader == null || report == null
         ? null
-        : new LeaderHint(leader.name(), report.address(), context.getTerm());
+        : new LeaderHint(leader.name(), report.address(), state.getTerm());
   }
 }

@@ -1,19 +1,27 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.log.WitnessLog;
+import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.LeaderHint;
+import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.recovery.LossDeclarations;
 import io.rejoindb.consensus.recovery.Participant;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.CheckIn;
 import io.rejoindb.consensus.rejoin.Fencing;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +32,7 @@ public final class Member {
 
   public final LogView log;
   public final Announcer announcer;
-  public final LossDeclarations declarations;
+  public final LossDeclarations lossDeclarations;
 
   /** Null for a witness, and for a process that may not use its volume. */
   public final @Nullable DataMember data;
@@ -33,36 +41,103 @@ public final class Member {
   final MemberBehavior behavior;
   final Participant participant;
   final Fencing fencing;
+  final Ballot ballot;
   final CheckIn checkIn;
 
-  private final ReplicaContext context;
+  private final SharedComponents shared;
+  private final ReplicaState state;
+  private final Timers timers;
   private final HostNotifier notifier;
 
-  public Member(ReplicaContext context, LogSummary summary) {
-    this.context = context;
+  public Member(
+      ReplicaIdentity identity,
+      DurableState foundState,
+      LogSummary summary,
+      Timing timing,
+      Ports ports,
+      long hostTime) {
+    shared = SharedComponents.create(identity, foundState, timing, ports, hostTime);
+    state = shared.state();
+    timers = shared.timers();
     log =
-        context.identity.kind() == MemberKind.WITNESS
-            ? new WitnessLog(context.state)
-            : new ReplicatedLog(context, summary);
-    admissionState = new AdmissionState(context, log);
-    announcer = new Announcer(context, log, admissionState, this::addFlags);
+        identity.kind() == MemberKind.WITNESS
+            ? new WitnessLog(state)
+            : new ReplicatedLog(state, timers, shared.events(), shared.ports().storage(), summary);
+    admissionState = new AdmissionState(state, shared.events(), log);
+    announcer =
+        new Announcer(
+            state,
+            timers,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.messenger(),
+            shared.declarations(),
+            log,
+            admissionState,
+            this::addFlags);
     data =
-        context.ownsVolume() && log instanceof ReplicatedLog entries
-            ? new DataMember(context, entries, admissionState, announcer)
+        state.ownsVolume() && log instanceof ReplicatedLog entries
+            ? new DataMember(shared, entries, admissionState, announcer)
             : null;
     if (data != null) {
       behavior = data;
     } else {
       behavior =
-          context.ownsVolume() && log instanceof WitnessLog position
-              ? new WitnessMember(context, position)
+          state.ownsVolume() && log instanceof WitnessLog position
+              ? new WitnessMember(shared, position)
               : new MemberBehavior() {};
     }
-    participant = new Participant(context, log, announcer::createReport);
-    declarations = new LossDeclarations(context, log);
-    fencing = new Fencing(context, log, admissionState);
-    checkIn = new CheckIn(context, log, announcer);
-    notifier = new HostNotifier(context, log, data == null ? null : data.leadership);
+    participant =
+        new Participant(
+            state,
+            timers,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.messenger(),
+            shared.events(),
+            shared.declarations(),
+            shared.ports().storage(),
+            log,
+            announcer::createReport);
+    lossDeclarations =
+        new LossDeclarations(
+            state, timers, shared.peers(), shared.events(), shared.declarations(), log);
+    ballot = new Ballot(state, shared.leaderContact(), shared.messenger(), log, admissionState);
+    fencing =
+        new Fencing(
+            state,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.messenger(),
+            shared.events(),
+            log,
+            admissionState);
+    checkIn = new CheckIn(state, timers, shared.peers(), shared.events(), log, announcer);
+    notifier =
+        new HostNotifier(
+            state,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.ports().network(),
+            shared.ports().listener(),
+            log,
+            data == null ? null : data.leadership);
+  }
+
+  public ReplicaState getState() {
+    return state;
+  }
+
+  public MessageRouter createRouter() {
+    return new MessageRouter(state, timers, shared.peers(), shared.leaderContact(), this);
+  }
+
+  public boolean isShortOfCpu() {
+    return timers.isStarved() || shared.silenceTimeout().isExtended();
+  }
+
+  public @Nullable Report findReport(Peer peer) {
+    return shared.peers().findReport(peer);
   }
 
   public boolean isServing() {
@@ -77,44 +152,64 @@ public final class Member {
     if (data != null) {
       data.clock.advanceTo(hostTime);
     }
-    if (context.timers.advanceTo(hostTime) && !context.isStopped()) {
+    if (timers.advanceTo(hostTime) && !state.isStopped()) {
       checkIn.begin();
     }
   }
 
-  public void finishPass() {
+  /** Ends a pass, and returns the host time at which the next one is due. */
+  public long finishPass() {
+    runPass();
+    return timers.takeHostDeadline();
+  }
+
+  private void runPass() {
     int reviewCount = 0;
     do {
-      boolean reviewDue = context.timers.isReviewDue();
+      boolean reviewDue = timers.isReviewDue();
       if (reviewDue) {
-        context.timers.beginReview();
+        timers.beginReview();
         checkIn.review();
       }
-      if (checkIn.isActive() || context.isStopped()) {
+      if (checkIn.isActive() || state.isStopped()) {
         return;
       }
       behavior.advanceCommitIndex();
       if (reviewDue) {
         review();
       }
-      if (context.isStopped()) {
+      if (state.isStopped()) {
         return;
       }
       behavior.flush();
-    } while (context.timers.isReviewDue() && ++reviewCount < MAX_REVIEW_COUNT);
+    } while (timers.isReviewDue() && ++reviewCount < MAX_REVIEW_COUNT);
   }
 
   private void review() {
-    context.setStorageStalled(
-        context.timers.isDue(context.writes.getOldestSubmitTime() + context.timing.storageTimeout())
-            || (data != null && data.isApplyStalled()));
+    checkStorage();
     admissionState.review();
-    if (!context.isStopped()) {
-      declarations.review();
+    if (!state.isStopped()) {
+      lossDeclarations.review();
       behavior.review();
       fencing.review();
       announcer.review();
       notifier.review();
+    }
+  }
+
+  private void checkStorage() {
+    boolean stalled =
+        timers.isDue(state.getWrites().getOldestSubmitTime() + timers.getTiming().storageTimeout())
+            || (data != null && data.isApplyStalled());
+    if (stalled != state.isStorageStalled()) {
+      state.setStorageStalled(stalled);
+      shared
+          .events()
+          .emitEvent(
+              stalled ? ReplicaEvent.Kind.STORAGE_STALLED : ReplicaEvent.Kind.STORAGE_RESUMED,
+              stalled
+                  ? "a write to the volume has not completed in time"
+                  : "writes to the volume complete again");
     }
   }
 

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.member;
 
-import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
@@ -9,48 +8,60 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 
 /** Takes in connection events and messages, drops those of other histories, and routes the rest. */
 public final class MessageRouter {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
   private final Member member;
-  private final Ballot ballot;
 
-  public MessageRouter(ReplicaContext context, Member member) {
-    this.context = context;
+  MessageRouter(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Member member) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
     this.member = member;
-    this.ballot = new Ballot(context, member.log, member.admissionState);
   }
 
   public void onPeerConnected(Peer peer) {
-    context.peers.addPeer(peer);
+    peers.addPeer(peer);
     member.announcer.announceTo(peer, 0);
   }
 
   public void onPeerDisconnected(Peer peer) {
-    context.peers.removePeer(peer);
-    if (peer.equals(context.leaderContact.findLeader())) {
-      context.leaderContact.clearLeader();
+    peers.removePeer(peer);
+    if (peer.equals(leaderContact.findLeader())) {
+      leaderContact.clearLeader();
     }
-    context.timers.requestReview();
+    timers.requestReview();
   }
 
   public void onConnectionRefused(Address address) {
     for (Seat seat : listSeats()) {
-      if (address.equals(seat.address()) && !context.peers.isGone(seat)) {
-        context.peers.markGone(seat);
-        context.timers.requestReview();
+      if (address.equals(seat.address()) && !peers.isGone(seat)) {
+        peers.markGone(seat);
+        timers.requestReview();
       }
     }
   }
 
   public void onMessage(Peer sender, Envelope envelope) {
-    if (context.isStopped() || !context.peers.recordContact(sender)) {
+    if (state.isStopped() || !peers.recordContact(sender)) {
       return;
     }
-    context.leaderContact.recordMessageFrom(sender);
+    leaderContact.recordMessageFrom(sender);
     switch (envelope.message()) {
       case Message.Probe probe -> member.announcer.announceTo(sender, probe.probeNumber());
       case Message.Announcement announcement -> onAnnouncement(sender, announcement);
@@ -72,13 +83,13 @@ public final class MessageRouter {
   private void routeMessage(Peer sender, Envelope envelope) {
     switch (envelope.message()) {
       case Message.Prepare prepare -> {
-        if (context.getHistory() == null || isOwnHistory(envelope)) {
+        if (state.getHistory() == null || isOwnHistory(envelope)) {
           member.participant.onPrepare(sender, envelope, prepare);
         }
       }
       case Message.VoteRequest request -> {
         if (isOwnHistory(envelope)
-            && ballot.onVoteRequest(sender, envelope.generation(), request)) {
+            && member.ballot.onVoteRequest(sender, envelope.generation(), request)) {
           member.behavior.onVoteGranted(sender, request);
         }
       }
@@ -99,20 +110,20 @@ public final class MessageRouter {
   }
 
   private void onAnnouncement(Peer sender, Message.Announcement announcement) {
-    context.timers.requestReview();
-    if (!context.peers.recordAnnouncement(sender, announcement) || !context.ownsVolume()) {
+    timers.requestReview();
+    if (!peers.recordAnnouncement(sender, announcement) || !state.ownsVolume()) {
       return;
     }
     Report report = announcement.report();
-    if (sender.equals(context.leaderContact.findLeader()) && hasSteppedDown(report)) {
-      context.leaderContact.clearLeader();
+    if (sender.equals(leaderContact.findLeader()) && hasSteppedDown(report)) {
+      leaderContact.clearLeader();
     }
     for (Seat seat : listSeats()) {
       if (seat.isHeldBy(report.generation())) {
         if (report.has(Report.Flag.LEAVING)) {
-          context.peers.markGone(seat);
+          peers.markGone(seat);
         } else {
-          context.peers.clearGone(seat);
+          peers.clearGone(seat);
         }
       }
     }
@@ -123,22 +134,22 @@ public final class MessageRouter {
   /** A candidate's or a coordinator's report from before it led this term does not count. */
   private boolean hasSteppedDown(Report report) {
     return !report.has(Report.Flag.LEADING)
-        && !context.getTerm().isAfter(report.lastPosition().term());
+        && !state.getTerm().isAfter(report.lastPosition().term());
   }
 
   /** An empty volume takes the history of the first leader that replicates to it. */
   private void adoptHistory(Peer leader, Envelope envelope) {
-    if (context.getHistory() == null && context.ownsVolume()) {
-      Report report = context.peers.findReport(leader);
+    if (state.getHistory() == null && state.ownsVolume()) {
+      Report report = peers.findReport(leader);
       History history = report == null ? null : report.history();
       if (history != null && history.id().equals(envelope.historyId())) {
-        context.state.update(context.state.getCurrent().withHistory(history).withPlan(null));
+        state.saveHistory(history, null);
       }
     }
   }
 
   private boolean isOwnHistory(Envelope envelope) {
-    History history = context.getHistory();
+    History history = state.getHistory();
     return history != null && history.id().equals(envelope.historyId());
   }
 

@@ -4,15 +4,19 @@ import io.rejoindb.consensus.log.WitnessLog;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.replication.LeaderLink;
 import io.rejoindb.consensus.replication.WitnessFollower;
-import io.rejoindb.consensus.state.ReplicaContext;
 
 /** A witness only follows. It never leads or coordinates. */
 final class WitnessMember implements MemberBehavior {
   private final WitnessFollower follower;
 
-  WitnessMember(ReplicaContext context, WitnessLog log) {
-    this.follower = new WitnessFollower(context, log);
+  WitnessMember(SharedComponents shared, WitnessLog log) {
+    this.follower =
+        new WitnessFollower(
+            shared.state(),
+            log,
+            new LeaderLink(shared.state(), shared.timers(), shared.messenger(), log, () -> null));
   }
 
   @Override

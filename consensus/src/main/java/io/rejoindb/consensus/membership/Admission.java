@@ -6,9 +6,10 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private record Displacement(long time, long nextDelay) {}
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final Timing timing;
   private final ProgressTable followers;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
 
-  Admission(ReplicaContext context, ProgressTable followers) {
-    this.context = context;
+  Admission(Timers timers, ProgressTable followers) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.followers = followers;
   }
 
@@ -86,12 +89,12 @@ final class Admission {
 
   private boolean isDisplacementDue(Seat seat) {
     Displacement last = displacements.get(seat.name());
-    return last == null || context.timers.now() >= last.time() + last.nextDelay();
+    return last == null || timers.now() >= last.time() + last.nextDelay();
   }
 
   private void recordDisplacement(Seat seat) {
-    long now = context.timers.now();
-    long maxDelay = context.timing.absenceTimeout();
+    long now = timers.now();
+    long maxDelay = timing.absenceTimeout();
     Displacement last = displacements.get(seat.name());
     boolean repeated = last != null && now - last.time() < 2 * maxDelay;
     displacements.put(
@@ -100,6 +103,6 @@ final class Admission {
             now,
             last != null && repeated
                 ? Math.min(maxDelay, 2 * last.nextDelay())
-                : 4 * context.timing.electionTimeout()));
+                : 4 * timing.electionTimeout()));
   }
 }

@@ -6,9 +6,14 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.DeclarationTable;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
@@ -18,7 +23,12 @@ import java.util.Map;
 
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
 public final class MembershipPlanner {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final EventEmitter events;
+  private final DeclarationTable declarations;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final Admission admission;
@@ -30,12 +40,24 @@ public final class MembershipPlanner {
    */
   private final long firstRemovalTime;
 
-  public MembershipPlanner(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
-    this.context = context;
+  public MembershipPlanner(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      EventEmitter events,
+      DeclarationTable declarations,
+      ReplicatedLog log,
+      ProgressTable followers) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.events = events;
+    this.declarations = declarations;
+    this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.admission = new Admission(context, followers);
-    this.firstRemovalTime = context.timers.now() + 2 * context.timing.heartbeatInterval();
+    this.admission = new Admission(timers, followers);
+    this.firstRemovalTime = timers.now() + 2 * timing.heartbeatInterval();
   }
 
   /** Appends the next membership if one is due. The previous one must be settled. */
@@ -44,7 +66,7 @@ public final class MembershipPlanner {
     MembershipChange change = new MembershipChange(followers);
     for (Seat seat : seats) {
       if (followers.isResponsive(seat) || !lastResponsiveTimes.containsKey(seat.name())) {
-        lastResponsiveTimes.put(seat.name(), context.timers.now());
+        lastResponsiveTimes.put(seat.name(), timers.now());
       }
       if (isPromotable(seat)) {
         change.addStep(seat, seat.withRole(Role.VOTER), ReplicaEvent.Kind.PROMOTED, "caught up");
@@ -62,13 +84,13 @@ public final class MembershipPlanner {
     }
     if (change.isProposable()) {
       log.append(List.of(new MembershipEntry(log.getNextPosition(), change.getMembership())));
-      change.getEvents().forEach(context.ports.listener()::onEvent);
+      change.getEvents().forEach(events::emitEvent);
     }
   }
 
   /** Returns whether the leader's own seat is due to change hands, which another leader must do. */
   public boolean isOwnSeatClaimed() {
-    Seat seat = followers.getMembership().findSeat(context.getName());
+    Seat seat = followers.getMembership().findSeat(state.getName());
     return seat != null
         && (replacements.containsKey(seat.name()) || admission.findNewcomer(seat) != null);
   }
@@ -85,7 +107,7 @@ public final class MembershipPlanner {
       return RequestResult.reject(newName + " is a member of the group already");
     }
     replacements.put(oldName, newName);
-    context.timers.requestReview();
+    timers.requestReview();
     return RequestResult.accept("replacing " + oldName + " by " + newName);
   }
 
@@ -124,16 +146,15 @@ public final class MembershipPlanner {
   }
 
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
-    long silentTime = context.timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
-    if (silentTime >= context.timing.absenceTimeout()) {
+    long silentTime = timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
+    if (silentTime >= timing.absenceTimeout()) {
       stepDown(
           change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
-    } else if (context.declarations.getAll().stream()
+    } else if (declarations.getAll().stream()
         .anyMatch(declaration -> declaration.appliesTo(seat))) {
       stepDown(change, seat, 0, "declared lost");
     } else if (!seat.isWitness()
-        && (seat.vacant()
-            || (context.peers.isGone(seat) && context.timers.isDue(firstRemovalTime)))) {
+        && (seat.vacant() || (peers.isGone(seat) && timers.isDue(firstRemovalTime)))) {
       stepDown(change, seat, 1, "its process is gone");
     }
   }

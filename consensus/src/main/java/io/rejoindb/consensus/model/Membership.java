@@ -40,6 +40,14 @@ public record Membership(List<Seat> seats) {
     return seatCount;
   }
 
+  /**
+   * Returns the rank of {@code seat} in {@code group}: the inverse of {@link GroupId#getSeatIndex}.
+   */
+  public int getRank(GroupId group, Seat seat) {
+    int dataSeatCount = countSeats(candidate -> !candidate.isWitness());
+    return Math.floorMod(seats.indexOf(seat) - group.getSeatIndex(0, dataSeatCount), dataSeatCount);
+  }
+
   /** Returns this membership with the seat of {@code name} replaced by {@code replacement}. */
   public Membership replaceSeat(MemberName name, Seat replacement) {
     return new Membership(

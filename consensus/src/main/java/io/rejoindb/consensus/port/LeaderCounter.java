@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.port;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.Seat;
 
 /** The leaders per machine. Elections and handovers prefer a member whose machine has fewer. */
 public interface LeaderCounter {
@@ -9,4 +10,8 @@ public interface LeaderCounter {
 
   /** Returns the number of leaders, of any group, on the machine of {@code address}. */
   int countLeadersAt(Address address);
+
+  default int countLeadersBeside(Seat seat) {
+    return seat.address() == null ? 0 : countLeadersAt(seat.address());
+  }
 }

@@ -3,11 +3,12 @@ package io.rejoindb.consensus.reads;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.replication.MajorityLatency;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,18 +32,19 @@ public final class ReadRounds {
       Comparator.comparing(Progress::isWitness)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final Timing timing;
   private final ProgressTable followers;
   private final MajorityLatency majorityLatency;
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
 
-  public ReadRounds(ReplicaContext context, ProgressTable followers) {
-    this.context = context;
+  public ReadRounds(Timers timers, ProgressTable followers) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.followers = followers;
-    this.majorityLatency =
-        new MajorityLatency(context.timing.hedgeDelay(), context.timing.heartbeatInterval());
+    this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
   }
 
   public void add(LogIndex readIndex, ReadCallback callback) {
@@ -55,14 +57,14 @@ public final class ReadRounds {
     }
     confirmRounds();
     if (!waitingReads.isEmpty() && isNextRoundDue()) {
-      pendingRounds.addLast(new PendingRound(++startedRound, context.timers.now(), waitingReads));
+      pendingRounds.addLast(new PendingRound(++startedRound, timers.now(), waitingReads));
       waitingReads = new ArrayList<>();
       requestLatestRound(0);
     }
     majorityLatency.recordProgress(
         startedRound,
         Quorum.findDataMajorityValue(followers.getMembership(), this::getConfirmedRound),
-        context.timers.now());
+        timers.now());
     if (!pendingRounds.isEmpty()) {
       hedgeRound(pendingRounds.getFirst());
     }
@@ -93,18 +95,18 @@ public final class ReadRounds {
    */
   private boolean isNextRoundDue() {
     return pendingRounds.isEmpty()
-        || context.timers.now() - pendingRounds.getLast().startTime()
-            >= majorityLatency.getLatency() - context.timing.hedgeDelay();
+        || timers.now() - pendingRounds.getLast().startTime()
+            >= majorityLatency.getLatency() - timing.hedgeDelay();
   }
 
   private void hedgeRound(PendingRound oldest) {
-    long delay = Math.max(context.timing.hedgeDelay(), HEDGE_FACTOR * majorityLatency.getLatency());
-    long hedgeCount = (context.timers.now() - oldest.startTime()) / delay;
+    long delay = Math.max(timing.hedgeDelay(), HEDGE_FACTOR * majorityLatency.getLatency());
+    long hedgeCount = (timers.now() - oldest.startTime()) / delay;
     if (hedgeCount > 0) {
       requestLatestRound(hedgeCount);
     }
     if (hedgeCount < followers.getAll().size()) {
-      context.timers.schedulePass(oldest.startTime() + (hedgeCount + 1) * delay);
+      timers.schedulePass(oldest.startTime() + (hedgeCount + 1) * delay);
     }
   }
 

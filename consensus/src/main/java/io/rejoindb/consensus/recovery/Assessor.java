@@ -5,11 +5,15 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,24 +22,38 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the current reports whether this process may start a Prepare. */
-final class Assessor {
-  private final ReplicaContext context;
+public final class Assessor {
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final Messenger messenger;
+  private final OutsideWatermarks outsideWatermarks;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
 
-  Assessor(
-      ReplicaContext context,
+  public Assessor(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      Messenger messenger,
+      OutsideWatermarks outsideWatermarks,
       ReplicatedLog log,
       AdmissionState admissionState,
       ImageFetcher imageFetcher) {
-    this.context = context;
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.messenger = messenger;
+    this.outsideWatermarks = outsideWatermarks;
+    this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
     this.imageFetcher = imageFetcher;
-    this.precedence = new Precedence(context);
+    this.precedence = new Precedence(state, timers);
   }
 
   void onLeaderHeard() {
@@ -51,7 +69,11 @@ final class Assessor {
         .orElse(-1);
   }
 
-  void addWatermark(Watermark watermark) {
+  void fetchWatermarks(ProbeRound round) {
+    round.fetchWatermarks(outsideWatermarks, this::addWatermark);
+  }
+
+  private void addWatermark(Watermark watermark) {
     watermarks.merge(
         watermark.historyId(),
         watermark,
@@ -92,7 +114,7 @@ final class Assessor {
     }
     for (PeerTable.PeerReport other : evidence.getAll()) {
       if (evidence.isSuperseded(other)) {
-        context.send(
+        messenger.send(
             other.peer(),
             new Message.Supersession(
                 evidence.getLatest(), false, evidence.getOwn().report().lastPosition()));
@@ -100,9 +122,7 @@ final class Assessor {
     }
     boolean mayUseWitness =
         evidence.listMissingMembers().stream()
-            .allMatch(name ->
-                context.timers.isDue(
-                    context.peers.getLastHeardTime(name) + context.timing.witnessDelay()));
+            .allMatch(name -> timers.isDue(peers.getLastHeardTime(name) + timing.witnessDelay()));
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
     for (Watermark watermark : watermarks.values()) {
       if (obstacle == null) {
@@ -112,8 +132,8 @@ final class Assessor {
     if (obstacle == null && !log.hasStore()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.BEHIND_WATERMARK,
-          List.of(context.getName()),
-          context.getName()
+          List.of(state.getName()),
+          state.getName()
               + " deleted its store for a snapshot with later committed entries, but the best log ends at "
               + log.getLastPosition());
     }

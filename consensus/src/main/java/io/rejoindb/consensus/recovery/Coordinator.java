@@ -11,11 +11,13 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
-import io.rejoindb.consensus.replication.ImageFetcher;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
@@ -28,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  * Safety rests on Prepare, in which each participant checks the coordinator's log against its own.
  */
 public final class Coordinator {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Messenger messenger;
+  private final EventEmitter events;
   private final ReplicatedLog log;
   private final Announcer announcer;
   private final Assessor assessor;
@@ -40,20 +47,30 @@ public final class Coordinator {
   private @Nullable RecoveryObstacle obstacle;
 
   public Coordinator(
-      ReplicaContext context,
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      EventEmitter events,
       ReplicatedLog log,
-      AdmissionState admissionState,
       Announcer announcer,
-      ImageFetcher imageFetcher,
+      Assessor assessor,
+      ForcedRecovery forcedRecovery,
       Consumer<Membership> onPrepared) {
-    this.context = context;
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.messenger = messenger;
+    this.events = events;
     this.log = log;
     this.announcer = announcer;
-    this.assessor = new Assessor(context, log, admissionState, imageFetcher);
-    this.forcedRecovery = new ForcedRecovery(context);
-    this.retries = new RetrySchedule(context);
+    this.assessor = assessor;
+    this.forcedRecovery = forcedRecovery;
+    this.retries = new RetrySchedule(timers);
     this.onPrepared = onPrepared;
-    context.addRoleReset(this::cancelRound);
+    state.addRoleListener(_ -> cancelRound());
   }
 
   public boolean isPreparing() {
@@ -73,12 +90,12 @@ public final class Coordinator {
   public RequestResult forceRecover() {
     if (!log.hasStore()) {
       return RequestResult.reject(
-          context.getName()
+          state.getName()
               + " has deleted its store to make room for a snapshot; start it on an empty volume");
     }
     Evidence evidence = gatherEvidence();
     return evidence == null
-        ? RequestResult.reject(context.getName() + " has no log to recover from")
+        ? RequestResult.reject(state.getName() + " has no log to recover from")
         : forcedRecovery.start(evidence);
   }
 
@@ -89,7 +106,7 @@ public final class Coordinator {
   }
 
   public void review() {
-    if (context.leaderContact.hasLeader()) {
+    if (leaderContact.hasLeader()) {
       cancelRound();
       assessor.onLeaderHeard();
       forcedRecovery.finish();
@@ -103,21 +120,21 @@ public final class Coordinator {
   }
 
   private @Nullable Evidence gatherEvidence() {
-    History history = context.getHistory();
+    History history = state.getHistory();
     MembershipEntry latest = log.findLatestMembership();
     if (history == null
         || latest == null
         || log.isInstalling()
-        || latest.membership().findSeat(context.getName()) == null) {
+        || latest.membership().findSeat(state.getName()) == null) {
       return null;
     }
     Report own = announcer.createReport();
-    return own.hasHistory(history) && own.generation().equals(context.getGeneration())
+    return own.hasHistory(history) && own.generation().equals(state.getGeneration())
         ? new Evidence(
             history,
             latest,
-            new PeerTable.PeerReport(context.getSelf(), own),
-            context.peers.listRecentReports())
+            new PeerTable.PeerReport(state.getSelf(), own),
+            peers.listRecentReports())
         : null;
   }
 
@@ -150,7 +167,7 @@ public final class Coordinator {
                 RecoveryObstacle.Kind.IN_PROGRESS,
                 List.of(),
                 "this member coordinates the recovery"));
-    if (found != null || context.isLeaving() || context.isStorageStalled()) {
+    if (found != null || state.isLeaving() || state.isStorageStalled()) {
       probe = null;
     } else if (retries.isRoundDue()) {
       continueProbe(probe != null ? probe : startProbe(), evidence);
@@ -158,15 +175,17 @@ public final class Coordinator {
   }
 
   private ProbeRound startProbe() {
-    ProbeRound round = new ProbeRound(context, announcer, retries.getRoundTimeout());
+    ProbeRound round = new ProbeRound(timers, peers, announcer, retries.getRoundTimeout());
     probe = round;
-    round.fetchWatermarks(assessor::addWatermark);
+    assessor.fetchWatermarks(round);
     return round;
   }
 
   private void continueProbe(ProbeRound round, Evidence evidence) {
     if (round.isComplete(evidence)) {
-      prepare = new PrepareRound(context, evidence, retries.getRoundTimeout());
+      prepare =
+          new PrepareRound(
+              state, timers, peers, messenger, events, evidence, retries.getRoundTimeout());
     } else if (round.hasTimedOut()) {
       failRound();
     } else {
@@ -200,7 +219,7 @@ public final class Coordinator {
     if (!forced) {
       emitStandIns(evidence, membership);
     }
-    context.emitEvent(
+    events.emitEvent(
         ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED,
         "at " + log.getNextPosition() + ": " + membership);
     onPrepared.accept(membership);
@@ -210,28 +229,28 @@ public final class Coordinator {
     evidence
         .listMissingMembers()
         .forEach(name ->
-            context.emitEvent(
+            events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
                 name,
                 "a witness stood in for its report"));
     evidence
         .listMembers(evidence::isDeclaredLost)
         .forEach(name ->
-            context.emitEvent(
+            events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_USED_DECLARATION,
                 name,
                 "declare-lost stood in for its report"));
     evidence
         .listMembers(evidence::isDonated)
         .forEach(name ->
-            context.emitEvent(
+            events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_USED_DONOR,
                 name,
                 "a donor of its volume stood in for its report"));
     membership.seats().stream()
         .filter(Seat::isPlaceholder)
         .forEach(seat ->
-            context.emitEvent(
+            events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_USED_PLACEHOLDER,
                 seat.name(),
                 "its seat is a placeholder"));
@@ -260,7 +279,7 @@ public final class Coordinator {
     if (changed
         && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS
         && found.kind() != RecoveryObstacle.Kind.YIELDING) {
-      context.emitEvent(ReplicaEvent.Kind.RECOVERY_WAITING, found.detail());
+      events.emitEvent(ReplicaEvent.Kind.RECOVERY_WAITING, found.detail());
     }
   }
 }

@@ -3,27 +3,39 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rule 5's last resort: a new history from this process's log. The intent is never persisted, so
  * that a rolled-back volume cannot repeat it. After an interruption the operator runs it again.
  */
-final class ForcedRecovery {
-  private final ReplicaContext context;
+public final class ForcedRecovery {
+  private final ReplicaState state;
+  private final Timers timers;
+  private final EventEmitter events;
+  private final RandomGenerator random;
+  private final Timing timing;
   private long startTime = Timers.NEVER;
 
-  ForcedRecovery(ReplicaContext context) {
-    this.context = context;
+  public ForcedRecovery(
+      ReplicaState state, Timers timers, EventEmitter events, RandomGenerator random) {
+    this.state = state;
+    this.timers = timers;
+    this.events = events;
+    this.random = random;
+    this.timing = timers.getTiming();
   }
 
   boolean isActive() {
@@ -51,15 +63,15 @@ final class ForcedRecovery {
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }
-    startTime = context.timers.now();
+    startTime = timers.now();
     return RequestResult.accept(startHistory(evidence, evidence.getHistory().epoch() + 1));
   }
 
   /** Moves this volume to a successor history of {@code epoch}, and returns a description. */
   private String startHistory(Evidence evidence, int epoch) {
-    History successor = evidence.getHistory().advanceToEpoch(epoch, context.ports.random());
-    context.resetRoles();
-    context.state.update(context.state.getCurrent().withHistory(successor));
+    History successor = evidence.getHistory().advanceToEpoch(epoch, random);
+    state.becomeFollower("a forced recovery starts");
+    state.saveHistory(successor, state.getCurrent().plan());
     String detail =
         "history "
             + successor.id()
@@ -67,7 +79,7 @@ final class ForcedRecovery {
             + successor.epoch()
             + " starts from position "
             + evidence.getOwn().report().lastPosition();
-    context.emitEvent(ReplicaEvent.Kind.FORCED_RECOVERY, detail);
+    events.emitEvent(ReplicaEvent.Kind.FORCED_RECOVERY, detail);
     return detail;
   }
 
@@ -84,7 +96,7 @@ final class ForcedRecovery {
     }
     List<MemberName> pending =
         evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
-    if (!pending.isEmpty() && !context.timers.isDue(startTime + context.timing.witnessDelay())) {
+    if (!pending.isEmpty() && !timers.isDue(startTime + timing.witnessDelay())) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.IN_PROGRESS,
           pending,

@@ -7,7 +7,11 @@ import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.DeclarationTable;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 
@@ -15,16 +19,30 @@ import io.rejoindb.consensus.status.RequestResult;
  * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from.
  */
 public final class LossDeclarations {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final EventEmitter events;
+  private final DeclarationTable declarations;
   private final LogView log;
 
-  public LossDeclarations(ReplicaContext context, LogView log) {
-    this.context = context;
+  public LossDeclarations(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      EventEmitter events,
+      DeclarationTable declarations,
+      LogView log) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.events = events;
+    this.declarations = declarations;
     this.log = log;
   }
 
   public RequestResult declareLost(LossDeclaration declaration) {
-    if ((declaration.name().equals(context.getName()) && context.ownsVolume())
+    if ((declaration.name().equals(state.getName()) && state.ownsVolume())
         || isHeard(declaration)) {
       return RequestResult.reject(declaration.name() + " is running");
     }
@@ -36,9 +54,9 @@ public final class LossDeclarations {
               + declaration.name()
               + " no longer has a seat");
     }
-    if (context.declarations.add(declaration)) {
-      context.timers.requestReview();
-      context.emitEvent(
+    if (declarations.add(declaration)) {
+      timers.requestReview();
+      events.emitEvent(
           ReplicaEvent.Kind.DECLARED_LOST,
           declaration.name(),
           "generation " + declaration.generation());
@@ -47,11 +65,11 @@ public final class LossDeclarations {
   }
 
   public void review() {
-    context.declarations.removeIf(declaration -> isObsolete(declaration) || isHeard(declaration));
+    declarations.removeIf(declaration -> isObsolete(declaration) || isHeard(declaration));
   }
 
   private boolean isHeard(LossDeclaration declaration) {
-    return context.peers.listRecentReports().stream()
+    return peers.listRecentReports().stream()
         .anyMatch(
             other -> other.name().equals(declaration.name()) && other.report().representsMember());
   }

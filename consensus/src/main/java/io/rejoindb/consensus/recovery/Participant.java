@@ -6,8 +6,15 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.state.DeclarationTable;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.function.Supplier;
@@ -20,14 +27,40 @@ import org.jspecify.annotations.Nullable;
 public final class Participant {
   private record Grant(Peer coordinator, Term term) {}
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Messenger messenger;
+  private final EventEmitter events;
+  private final DeclarationTable declarations;
+  private final ReplicaStorage storage;
+  private final Timing timing;
   private final LogView log;
   private final Supplier<Report> createReport;
   private @Nullable Grant grant;
   private long lastPrepareTime = Timers.LONG_AGO;
 
-  public Participant(ReplicaContext context, LogView log, Supplier<Report> createReport) {
-    this.context = context;
+  public Participant(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      EventEmitter events,
+      DeclarationTable declarations,
+      ReplicaStorage storage,
+      LogView log,
+      Supplier<Report> createReport) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.messenger = messenger;
+    this.events = events;
+    this.declarations = declarations;
+    this.storage = storage;
+    this.timing = timers.getTiming();
     this.log = log;
     this.createReport = createReport;
   }
@@ -35,46 +68,48 @@ public final class Participant {
   /** Returns whether the coordinator that has this process's promise is still at work. */
   public boolean isPreparing() {
     return grant != null
-        && grant.term().equals(context.getTerm())
-        && !context.leaderContact.hasLeader()
-        && !context.timers.isDue(lastPrepareTime + context.timing.electionTimeout());
+        && grant.term().equals(state.getTerm())
+        && !leaderContact.hasLeader()
+        && !timers.isDue(lastPrepareTime + timing.electionTimeout());
   }
 
   public void onPrepare(Peer coordinator, Envelope envelope, Message.Prepare prepare) {
     Grant requested = new Grant(coordinator, envelope.term());
     if (!requested.equals(grant)) {
       boolean acceptable =
-          envelope.term().isAfter(context.getTerm())
-              && prepare.generation().equals(context.getGeneration())
+          envelope.term().isAfter(state.getTerm())
+              && prepare.generation().equals(state.getGeneration())
               && !log.getLastPosition().isAfter(prepare.lastPosition())
-              && !context.leaderContact.hasLeader();
+              && !leaderContact.hasLeader();
       if (!acceptable) {
         return;
       }
       grant = requested;
       // This recovery may readmit a member that only the coordinator hears.
-      Report coordinatorReport = context.peers.findReport(coordinator);
-      context.declarations.removeIf(declaration ->
+      Report coordinatorReport = peers.findReport(coordinator);
+      declarations.removeIf(declaration ->
           coordinatorReport == null || !coordinatorReport.declarations().contains(declaration));
-      context.promiseTerm(envelope.term(), envelope.generation());
-      if (context.identity.volumeUse() == VolumeUse.DONOR) {
+      state.promiseTerm(envelope.term(), envelope.generation());
+      if (state.getIdentity().volumeUse() == VolumeUse.DONOR) {
         // The volume may have gone back to its owner since it was offered.
-        context.ports.storage().confirmOffer(context.writes.trackWrite(() -> {}));
+        storage.confirmOffer(state.getWrites().trackWrite(() -> {}));
       }
-      context.emitEvent(
+      events.emitEvent(
           ReplicaEvent.Kind.RECOVERY_PROMISED,
           "term "
               + envelope.term()
               + " to "
               + coordinator
               + "; opened generation "
-              + context.getGeneration());
+              + state.getGeneration());
     }
-    lastPrepareTime = context.timers.now();
-    context.writes.runWhenDurable(() -> {
-      if (context.getTerm().equals(requested.term())) {
-        context.send(coordinator, new Message.Promise(createReport.get()));
-      }
-    });
+    lastPrepareTime = timers.now();
+    state
+        .getWrites()
+        .runWhenDurable(() -> {
+          if (state.getTerm().equals(requested.term())) {
+            messenger.send(coordinator, new Message.Promise(createReport.get()));
+          }
+        });
   }
 }

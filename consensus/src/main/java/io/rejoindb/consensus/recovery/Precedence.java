@@ -7,9 +7,10 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.Comparator;
@@ -22,12 +23,16 @@ final class Precedence {
   /** How many election timeouts are left for a normal election, or for an equal coordinator. */
   private static final int GRACE_TIMEOUT_COUNT = 5;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Timing timing;
   private long electableSinceTime = Timers.NEVER;
   private long readySinceTime = Timers.NEVER;
 
-  Precedence(ReplicaContext context) {
-    this.context = context;
+  Precedence(ReplicaState state, Timers timers) {
+    this.state = state;
+    this.timers = timers;
+    this.timing = timers.getTiming();
   }
 
   void reset() {
@@ -69,7 +74,7 @@ final class Precedence {
                             && other.report().has(Report.Flag.PROVEN)));
     electableSinceTime =
         provenCount >= Quorum.getSize(evidence.getMembership())
-            ? Math.min(electableSinceTime, context.timers.now())
+            ? Math.min(electableSinceTime, timers.now())
             : Timers.NEVER;
     if (electableSinceTime != Timers.NEVER && !hasGraceEnded(electableSinceTime)) {
       return new RecoveryObstacle(
@@ -92,7 +97,7 @@ final class Precedence {
 
   /** Returns a member with an equal log that goes first, until it has had its time. */
   @Nullable RecoveryObstacle findPreferredEqual(Evidence evidence) {
-    readySinceTime = Math.min(readySinceTime, context.timers.now());
+    readySinceTime = Math.min(readySinceTime, timers.now());
     Membership membership = evidence.getMembership();
     Function<PeerTable.PeerReport, Seat> getSeat =
         other -> requireNonNull(membership.findSeat(other.name()));
@@ -109,7 +114,8 @@ final class Precedence {
                         getSeat,
                         Comparator.comparing(Seat::role)
                             .reversed()
-                            .thenComparingInt(seat -> context.getRank(membership, seat)))
+                            .thenComparingInt(
+                                seat -> membership.getRank(state.getIdentity().group(), seat)))
                     .thenComparing(other -> other.peer().process().value()))
             .orElse(evidence.getOwn());
     return first.equals(evidence.getOwn()) || hasGraceEnded(readySinceTime)
@@ -118,7 +124,7 @@ final class Precedence {
   }
 
   private boolean hasGraceEnded(long startTime) {
-    return context.timers.isDue(startTime + GRACE_TIMEOUT_COUNT * context.timing.electionTimeout());
+    return timers.isDue(startTime + GRACE_TIMEOUT_COUNT * timing.electionTimeout());
   }
 
   private static RecoveryObstacle yieldTo(PeerTable.PeerReport other, String reason) {

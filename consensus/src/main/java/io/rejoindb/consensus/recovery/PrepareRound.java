@@ -7,8 +7,12 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +20,11 @@ import java.util.Map;
 
 /** One Prepare: a promise and a new generation from every process whose report counts. */
 final class PrepareRound {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final Messenger messenger;
+  private final Timing timing;
   private final Evidence evidence;
   private final List<PeerTable.PeerReport> participants;
   private final long deadline;
@@ -24,20 +32,31 @@ final class PrepareRound {
   private long resendTime;
 
   /** Starts a round in a term above all reported, and opens the coordinator's own generation. */
-  PrepareRound(ReplicaContext context, Evidence evidence, long timeout) {
-    this.context = context;
+  PrepareRound(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      Messenger messenger,
+      EventEmitter events,
+      Evidence evidence,
+      long timeout) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.messenger = messenger;
+    this.timing = timers.getTiming();
     this.evidence = evidence;
     this.participants = evidence.listParticipants();
-    this.deadline = context.timers.now() + timeout;
+    this.deadline = timers.now() + timeout;
     Term highestTerm =
         evidence.getAll().stream().map(other -> other.report().term()).reduce(Term.ZERO, Term::max);
-    context.promiseTerm(highestTerm.next(), null);
-    GenerationId generation = context.getGeneration();
-    context.writes.runWhenDurable(() -> newGenerations.put(context.getSelf(), generation));
-    context.emitEvent(
+    state.becomeCoordinator(highestTerm.next());
+    GenerationId generation = state.getGeneration();
+    state.getWrites().runWhenDurable(() -> newGenerations.put(state.getSelf(), generation));
+    events.emitEvent(
         ReplicaEvent.Kind.RECOVERY_PREPARE_STARTED,
         "term "
-            + context.getTerm()
+            + state.getTerm()
             + " under the membership at "
             + evidence.getLatest().position()
             + ", with "
@@ -57,19 +76,19 @@ final class PrepareRound {
   }
 
   boolean hasFailed() {
-    return context.timers.isDue(deadline)
+    return timers.isDue(deadline)
         || listPending().stream()
             .anyMatch(other ->
                 !other.equals(evidence.getOwn())
-                    && !context.peers.getConnectedPeers().contains(other.peer()));
+                    && !peers.getConnectedPeers().contains(other.peer()));
   }
 
   void onPromise(Peer peer, Term term, Report report) {
     // The process may have learned of its admission, and so become a zombie, since it reported.
-    if (term.equals(context.getTerm())
+    if (term.equals(state.getTerm())
         && !evidence.isSuperseded(new PeerTable.PeerReport(peer, report))) {
       newGenerations.put(peer, report.generation());
-      context.timers.requestReview();
+      timers.requestReview();
     }
   }
 
@@ -77,12 +96,12 @@ final class PrepareRound {
    * Sends Prepare, again at intervals: a repeat also shows a participant that the round goes on.
    */
   void sendPrepares() {
-    if (newGenerations.containsKey(context.getSelf()) && context.timers.isDue(resendTime)) {
-      resendTime = context.timers.now() + context.timing.heartbeatInterval();
-      context.timers.scheduleReview(resendTime);
+    if (newGenerations.containsKey(state.getSelf()) && timers.isDue(resendTime)) {
+      resendTime = timers.now() + timing.heartbeatInterval();
+      timers.scheduleReview(resendTime);
       for (PeerTable.PeerReport other : participants) {
         if (!other.equals(evidence.getOwn())) {
-          context.send(
+          messenger.send(
               other.peer(),
               new Message.Prepare(
                   other.report().generation(), evidence.getOwn().report().lastPosition()));

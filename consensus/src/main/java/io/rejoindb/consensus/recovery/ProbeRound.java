@@ -1,8 +1,11 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.Announcer;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.Timers;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -11,7 +14,9 @@ final class ProbeRound {
   /** How many election timeouts other groups get to answer; a JVM that has just started is slow. */
   private static final int WATERMARK_TIMEOUT_COUNT = 5;
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final Timing timing;
   private final Announcer announcer;
   private final long probeNumber;
   private final long watermarkTimeout;
@@ -19,44 +24,41 @@ final class ProbeRound {
   private long resendTime;
   private boolean hasWatermarks;
 
-  ProbeRound(ReplicaContext context, Announcer announcer, long minTimeout) {
-    this.context = context;
+  ProbeRound(Timers timers, PeerTable peers, Announcer announcer, long minTimeout) {
+    this.timers = timers;
+    this.peers = peers;
+    this.timing = timers.getTiming();
     this.announcer = announcer;
     this.probeNumber = announcer.drawProbeNumber();
-    this.watermarkTimeout = WATERMARK_TIMEOUT_COUNT * context.timing.electionTimeout();
+    this.watermarkTimeout = WATERMARK_TIMEOUT_COUNT * timing.electionTimeout();
     this.deadline =
-        context.timers.now()
-            + Math.max(minTimeout, watermarkTimeout + context.timing.electionTimeout());
+        timers.now() + Math.max(minTimeout, watermarkTimeout + timing.electionTimeout());
   }
 
-  void fetchWatermarks(Consumer<Watermark> onWatermark) {
-    context
-        .ports
-        .watermarks()
-        .fetchWatermarks(
-            Duration.ofNanos(watermarkTimeout),
-            watermarks -> {
-              watermarks.forEach(onWatermark);
-              hasWatermarks = true;
-              context.timers.requestReview();
-            });
+  void fetchWatermarks(OutsideWatermarks source, Consumer<Watermark> onWatermark) {
+    source.fetchWatermarks(
+        Duration.ofNanos(watermarkTimeout),
+        watermarks -> {
+          watermarks.forEach(onWatermark);
+          hasWatermarks = true;
+          timers.requestReview();
+        });
   }
 
   boolean isComplete(Evidence evidence) {
     return hasWatermarks
         && evidence.listParticipants().stream()
             .allMatch(other ->
-                other.equals(evidence.getOwn())
-                    || context.peers.hasAnswered(other.peer(), probeNumber));
+                other.equals(evidence.getOwn()) || peers.hasAnswered(other.peer(), probeNumber));
   }
 
   boolean hasTimedOut() {
-    return context.timers.isDue(deadline);
+    return timers.isDue(deadline);
   }
 
   void sendProbesIfDue() {
-    if (context.timers.isDue(resendTime)) {
-      resendTime = context.timers.now() + context.timing.heartbeatInterval();
+    if (timers.isDue(resendTime)) {
+      resendTime = timers.now() + timing.heartbeatInterval();
       announcer.sendProbes(probeNumber);
     }
   }

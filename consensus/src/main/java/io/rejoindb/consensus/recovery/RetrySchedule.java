@@ -1,30 +1,32 @@
 package io.rejoindb.consensus.recovery;
 
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.Timers;
 
 /** The timeout of a coordinator's round and the backoff after it. Both double with each failure. */
 final class RetrySchedule {
   private static final int MAX_BACKOFF_EXPONENT = 5;
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final Timing timing;
   private long retryTime = Timers.LONG_AGO;
   private int failureCount;
 
-  RetrySchedule(ReplicaContext context) {
-    this.context = context;
+  RetrySchedule(Timers timers) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
   }
 
   boolean isRoundDue() {
-    return context.timers.isDue(retryTime);
+    return timers.isDue(retryTime);
   }
 
   long getRoundTimeout() {
-    return scaleByFailures(2 * context.timing.electionTimeout());
+    return scaleByFailures(2 * timing.electionTimeout());
   }
 
   void recordFailure() {
-    postponeRetry(context.drawBackoff(getMinimumBackoff()));
+    postponeRetry(timers.drawBackoff(getMinimumBackoff()));
     failureCount++;
   }
 
@@ -38,12 +40,12 @@ final class RetrySchedule {
    */
   void staggerRetry() {
     if (failureCount > 0) {
-      postponeRetry(context.ports.random().nextLong(getMinimumBackoff()));
+      postponeRetry(timers.drawBackoff(getMinimumBackoff()) - getMinimumBackoff());
     }
   }
 
   private long getMinimumBackoff() {
-    return scaleByFailures(context.timing.heartbeatInterval());
+    return scaleByFailures(timing.heartbeatInterval());
   }
 
   private long scaleByFailures(long duration) {
@@ -51,7 +53,7 @@ final class RetrySchedule {
   }
 
   private void postponeRetry(long delay) {
-    retryTime = Math.max(retryTime, context.timers.now() + delay);
-    context.timers.scheduleReview(retryTime);
+    retryTime = Math.max(retryTime, timers.now() + delay);
+    timers.scheduleReview(retryTime);
   }
 }

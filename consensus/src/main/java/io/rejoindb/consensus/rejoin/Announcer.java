@@ -4,10 +4,17 @@ import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.model.VolumeOffer;
+import io.rejoindb.consensus.state.DeclarationTable;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -20,25 +27,50 @@ import org.jspecify.annotations.Nullable;
  * periodically.
  */
 public final class Announcer {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Messenger messenger;
+  private final DeclarationTable declarations;
+  private final Timing timing;
   private final LogView log;
   private final AdmissionState admissionState;
   private final Consumer<Set<Report.Flag>> addRoleFlags;
   private @Nullable Report lastReport;
   private long lastBroadcastTime = Timers.LONG_AGO;
+  private @Nullable VolumeOffer offer;
   private long sequence;
   private long probeNumber;
 
   /** Creates an announcer. {@code addRoleFlags} adds the flags that other parts know. */
   public Announcer(
-      ReplicaContext context,
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      DeclarationTable declarations,
       LogView log,
       AdmissionState admissionState,
       Consumer<Set<Report.Flag>> addRoleFlags) {
-    this.context = context;
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.messenger = messenger;
+    this.declarations = declarations;
+    this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
     this.addRoleFlags = addRoleFlags;
+    MemberName offeredOwner = state.getIdentity().offeredOwner();
+    this.offer = offeredOwner == null ? null : new VolumeOffer(offeredOwner, false);
+  }
+
+  public void setOffer(@Nullable VolumeOffer newOffer) {
+    offer = newOffer;
+    timers.requestReview();
   }
 
   /** Creates a report. Its generations, history and plan are durable. */
@@ -47,38 +79,38 @@ public final class Announcer {
     if (admissionState.isProven()) {
       flags.add(Report.Flag.PROVEN);
     }
-    if (context.isLeaving()) {
+    if (state.isLeaving()) {
       flags.add(Report.Flag.LEAVING);
     }
-    if (context.isStorageStalled()) {
+    if (state.isStorageStalled()) {
       flags.add(Report.Flag.STALLED);
     }
     addRoleFlags.accept(flags);
-    DurableState durable = context.state.getDurable();
+    DurableState durable = state.getDurable();
     BootstrapPlan plan = durable.plan();
-    Peer leader = context.leaderContact.findLeader();
-    ReplicaIdentity identity = context.identity;
+    Peer leader = leaderContact.findLeader();
+    ReplicaIdentity identity = state.getIdentity();
     return new Report(
         identity.kind(),
         identity.volumeUse(),
         identity.address(),
         durable.history(),
         durable.generations(),
-        context.getTerm(),
+        state.getTerm(),
         log.getLastPosition(),
         admissionState.findTenure(),
         plan == null ? null : plan.historyId(),
         leader == null ? null : leader.name(),
-        context.declarations.getAll(),
+        declarations.getAll(),
         flags,
-        context.findOffer());
+        offer);
   }
 
   /**
    * Sends the report to {@code peer}, in answer to {@code answeredProbeNumber} unless that is 0.
    */
   public void announceTo(Peer peer, long answeredProbeNumber) {
-    context.send(peer, new Message.Announcement(++sequence, answeredProbeNumber, createReport()));
+    messenger.send(peer, new Message.Announcement(++sequence, answeredProbeNumber, createReport()));
   }
 
   /** Returns a number above that of every earlier probe. */
@@ -88,20 +120,20 @@ public final class Announcer {
 
   /** Probes the connected peers that have not answered {@code number} yet. */
   public void sendProbes(long number) {
-    for (Peer peer : context.peers.getConnectedPeers()) {
-      if (!context.peers.hasAnswered(peer, number)) {
-        context.send(peer, new Message.Probe(number));
+    for (Peer peer : peers.getConnectedPeers()) {
+      if (!peers.hasAnswered(peer, number)) {
+        messenger.send(peer, new Message.Probe(number));
       }
     }
   }
 
   public void review() {
     Report report = createReport();
-    long interval = context.timing.electionTimeout() * (report.leader() == null ? 1 : 3);
-    if (hasChanged(report) || context.timers.isDue(lastBroadcastTime + interval)) {
+    long interval = timing.electionTimeout() * (report.leader() == null ? 1 : 3);
+    if (hasChanged(report) || timers.isDue(lastBroadcastTime + interval)) {
       lastReport = report;
-      lastBroadcastTime = context.timers.now();
-      context.broadcast(new Message.Announcement(++sequence, 0, report));
+      lastBroadcastTime = timers.now();
+      messenger.broadcast(new Message.Announcement(++sequence, 0, report));
     }
   }
 

@@ -2,7 +2,11 @@ package io.rejoindb.consensus.rejoin;
 
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +18,11 @@ import java.util.List;
 public final class CheckIn {
   private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final EventEmitter events;
+  private final Timing timing;
   private final LogView log;
   private final Announcer announcer;
   private final List<Runnable> deferredMessages = new ArrayList<>();
@@ -23,8 +31,18 @@ public final class CheckIn {
   private long deadline;
   private long nextProbeTime;
 
-  public CheckIn(ReplicaContext context, LogView log, Announcer announcer) {
-    this.context = context;
+  public CheckIn(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      EventEmitter events,
+      LogView log,
+      Announcer announcer) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.events = events;
+    this.timing = timers.getTiming();
     this.log = log;
     this.announcer = announcer;
   }
@@ -36,10 +54,10 @@ public final class CheckIn {
   public void begin() {
     active = true;
     probeNumber = announcer.drawProbeNumber();
-    deadline = context.timers.now() + context.timing.electionTimeout();
-    nextProbeTime = context.timers.now();
-    context.timers.requestReview();
-    context.emitEvent(
+    deadline = timers.now() + timing.electionTimeout();
+    nextProbeTime = timers.now();
+    timers.requestReview();
+    events.emitEvent(
         ReplicaEvent.Kind.CHECK_IN_STARTED,
         "the process was stalled for longer than the election timeout");
   }
@@ -55,15 +73,15 @@ public final class CheckIn {
     if (!active) {
       return;
     }
-    if (context.timers.isDue(deadline) || haveAllAnswered()) {
+    if (timers.isDue(deadline) || haveAllAnswered()) {
       active = false;
       deferredMessages.forEach(Runnable::run);
       deferredMessages.clear();
-    } else if (context.timers.isDue(nextProbeTime)) {
-      nextProbeTime = context.timers.now() + context.timing.heartbeatInterval();
-      context.timers.scheduleReview(nextProbeTime);
+    } else if (timers.isDue(nextProbeTime)) {
+      nextProbeTime = timers.now() + timing.heartbeatInterval();
+      timers.scheduleReview(nextProbeTime);
       // The report goes first, so that a peer sends any supersession before its answer.
-      context.peers.getConnectedPeers().forEach(peer -> announcer.announceTo(peer, 0));
+      peers.getConnectedPeers().forEach(peer -> announcer.announceTo(peer, 0));
       announcer.sendProbes(probeNumber);
     }
   }
@@ -75,11 +93,10 @@ public final class CheckIn {
     }
     return latest.membership().seats().stream()
         .filter(
-            seat -> !seat.isAbsent() && !seat.isWitness() && !seat.name().equals(context.getName()))
+            seat -> !seat.isAbsent() && !seat.isWitness() && !seat.name().equals(state.getName()))
         .allMatch(seat ->
-            context.peers.getConnectedPeers().stream()
+            peers.getConnectedPeers().stream()
                 .anyMatch(peer ->
-                    peer.name().equals(seat.name())
-                        && context.peers.hasAnswered(peer, probeNumber)));
+                    peer.name().equals(seat.name()) && peers.hasAnswered(peer, probeNumber)));
   }
 }

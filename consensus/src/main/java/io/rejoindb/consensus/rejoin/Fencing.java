@@ -9,29 +9,48 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.StopReason;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
 
 /** Stops this process, or tells another to stop, when it no longer belongs to the group. */
 public final class Fencing {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final PeerTable peers;
+  private final LeaderContact leaderContact;
+  private final Messenger messenger;
+  private final EventEmitter events;
   private final LogView log;
   private final AdmissionState admissionState;
   private LogIndex shownIndex = LogIndex.ZERO;
 
-  public Fencing(ReplicaContext context, LogView log, AdmissionState admissionState) {
-    this.context = context;
+  public Fencing(
+      ReplicaState state,
+      PeerTable peers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      EventEmitter events,
+      LogView log,
+      AdmissionState admissionState) {
+    this.state = state;
+    this.peers = peers;
+    this.leaderContact = leaderContact;
+    this.messenger = messenger;
+    this.events = events;
     this.log = log;
     this.admissionState = admissionState;
   }
 
   public void onReport(Peer peer, Report report) {
-    History history = context.getHistory();
+    History history = state.getHistory();
     History peerHistory = report.history();
     if (history == null || peerHistory == null || report.volumeUse() != VolumeUse.OWN) {
       return;
     }
     if (peerHistory.isSuccessorOf(history)) {
-      context.stop(
+      events.stopCore(
           StopReason.HISTORY_REPLACED,
           "force-recover replaced history "
               + history.id()
@@ -44,7 +63,7 @@ public final class Fencing {
       if (report.has(Report.Flag.LEADING)
           && report.has(Report.Flag.PROVEN)
           && admissionState.findTenure() == null) {
-        context.stop(
+        events.stopCore(
             StopReason.VOLUME_REFUSED,
             "the volume holds history "
                 + history.id()
@@ -62,7 +81,7 @@ public final class Fencing {
     // An uncommitted membership counts only as a recovery's K: from a log at least as up to date.
     boolean binding =
         supersession.committed()
-            || (!context.leaderContact.hasLeader()
+            || (!leaderContact.hasLeader()
                 && !log.getLastPosition().isAfter(supersession.lastPosition()));
     if (binding && admissionState.isSupersededBy(supersession.membership())) {
       admissionState.stopAsSuperseded(supersession.membership());
@@ -72,19 +91,16 @@ public final class Fencing {
   /** Shows a newly committed membership to the zombies that it supersedes. */
   public void review() {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null && committed.index().isAfter(shownIndex) && context.ownsVolume()) {
+    if (committed != null && committed.index().isAfter(shownIndex) && state.ownsVolume()) {
       shownIndex = committed.index();
-      context
-          .peers
-          .listRecentReports()
-          .forEach(other -> showSupersession(other.peer(), other.report()));
+      peers.listRecentReports().forEach(other -> showSupersession(other.peer(), other.report()));
     }
   }
 
   private void showSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
     if (committed != null && committed.supersedes(peer.name(), report.tenure())) {
-      context.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
+      messenger.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }
 }

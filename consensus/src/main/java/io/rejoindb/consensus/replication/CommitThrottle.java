@@ -3,7 +3,7 @@ package io.rejoindb.consensus.replication;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Role;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.Timers;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,7 +26,8 @@ public final class CommitThrottle {
 
   private record EntryRange(LogIndex lastIndex, long byteCount) {}
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final Timing timing;
   private final ProgressTable followers;
   private final long maxLagByteCount;
   private final Deque<EntryRange> uncommittedRanges = new ArrayDeque<>();
@@ -43,10 +44,11 @@ public final class CommitThrottle {
   /** When the next range commits at the latest. */
   private long commitDeadline = Timers.LONG_AGO;
 
-  public CommitThrottle(ReplicaContext context, ProgressTable followers) {
-    this.context = context;
+  public CommitThrottle(Timers timers, ProgressTable followers) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.followers = followers;
-    this.maxLagByteCount = context.timing.maxLagByteCount();
+    this.maxLagByteCount = timing.maxLagByteCount();
   }
 
   public void recordProposal(LogEntry entry) {
@@ -62,7 +64,7 @@ public final class CommitThrottle {
     while (!uncommittedRanges.isEmpty()
         && agreedIndex.isAtLeast(uncommittedRanges.getFirst().lastIndex())) {
       if (followers.getAll().stream().anyMatch(this::needsDelay)
-          && !context.timers.isPassDue(commitDeadline)) {
+          && !timers.isPassDue(commitDeadline)) {
         return uncommittedRanges.getFirst().lastIndex().previous();
       }
       recordCommit(uncommittedRanges.removeFirst());
@@ -85,10 +87,10 @@ public final class CommitThrottle {
   }
 
   private void recordCommit(EntryRange range) {
-    long now = context.timers.now();
+    long now = timers.now();
     commitDeadline =
         Math.clamp(commitDeadline, now - MAX_BURST_DURATION, now)
-            + LagCredit.getDurationAtMinRate(context.timing, range.byteCount());
+            + LagCredit.getDurationAtMinRate(timing, range.byteCount());
     recentRanges.addLast(range);
     recentByteCount += range.byteCount();
     while (recentByteCount - recentRanges.getFirst().byteCount() > maxLagByteCount) {

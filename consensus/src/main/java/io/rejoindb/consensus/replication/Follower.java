@@ -9,13 +9,14 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.StopReason;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.ReplicaState;
 import java.util.List;
 import java.util.Objects;
 
 /** Appends the leader's entries. Any process may follow: the leader decides whose answers count. */
 public final class Follower {
-  private final ReplicaContext context;
+  private final EventEmitter events;
   private final ReplicatedLog log;
   private final LocalClock clock;
   private final LeaderLink link;
@@ -23,12 +24,17 @@ public final class Follower {
   /** The log is known to equal that of the current term's leader up to here. */
   private LogIndex verifiedIndex = LogIndex.ZERO;
 
-  public Follower(ReplicaContext context, ReplicatedLog log, LocalClock clock) {
-    this.context = context;
+  public Follower(
+      ReplicaState state,
+      EventEmitter events,
+      ReplicatedLog log,
+      LocalClock clock,
+      LeaderLink link) {
+    this.events = events;
     this.log = log;
     this.clock = clock;
-    this.link = new LeaderLink(context, log, clock::createSample);
-    context.addRoleReset(() -> verifiedIndex = LogIndex.ZERO);
+    this.link = link;
+    state.addRoleListener(_ -> verifiedIndex = LogIndex.ZERO);
   }
 
   public void onAppend(Peer sender, Term term, Message.Append append) {
@@ -91,7 +97,7 @@ public final class Follower {
       return false;
     }
     if (append.commitIndex().isAtLeast(own.index())) {
-      context.stop(
+      events.stopCore(
           StopReason.VOLUME_REFUSED,
           "the volume has committed entry " + own + ", but the leader has committed " + position);
     }

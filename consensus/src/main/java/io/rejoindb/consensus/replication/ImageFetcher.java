@@ -9,9 +9,13 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.FetchResult;
+import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.port.StagedImage;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class ImageFetcher {
   private static final int MAX_SHORTAGE_BACKOFF_EXPONENT = 5;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final LeaderContact leaderContact;
+  private final EventEmitter events;
+  private final ReplicaStorage storage;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final LogApplier applier;
   private @Nullable Peer source;
@@ -36,8 +45,20 @@ public final class ImageFetcher {
    */
   private boolean snapshotNeedsLog;
 
-  public ImageFetcher(ReplicaContext context, ReplicatedLog log, LogApplier applier) {
-    this.context = context;
+  public ImageFetcher(
+      ReplicaState state,
+      Timers timers,
+      LeaderContact leaderContact,
+      EventEmitter events,
+      ReplicaStorage storage,
+      ReplicatedLog log,
+      LogApplier applier) {
+    this.state = state;
+    this.timers = timers;
+    this.leaderContact = leaderContact;
+    this.events = events;
+    this.storage = storage;
+    this.timing = timers.getTiming();
     this.log = log;
     this.applier = applier;
   }
@@ -48,7 +69,7 @@ public final class ImageFetcher {
 
   public void onSnapshotOffer(Peer sender, Message.SnapshotOffer offer) {
     boolean needed = !log.hasStore() || isMissingFromLog(offer.base());
-    if (needed && sender.equals(context.leaderContact.findLeader())) {
+    if (needed && sender.equals(leaderContact.findLeader())) {
       // The leader is known to be reachable; the follower that it names is not.
       fetchImage(
           failedSource == null || failedSource.equals(sender) ? offer.source() : sender,
@@ -58,12 +79,12 @@ public final class ImageFetcher {
 
   /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
   public void review() {
-    Peer leader = context.leaderContact.findLeader();
+    Peer leader = leaderContact.findLeader();
     if (log.hasStore() || leader == null || isBusy()) {
       offerDeadline = Timers.NEVER;
     } else if (offerDeadline == Timers.NEVER) {
-      offerDeadline = Math.max(context.timers.now(), retryTime) + context.timing.electionTimeout();
-    } else if (context.timers.isDue(offerDeadline)) {
+      offerDeadline = Math.max(timers.now(), retryTime) + timing.electionTimeout();
+    } else if (timers.isDue(offerDeadline)) {
       fetchImage(leader, snapshotNeedsLog);
     }
   }
@@ -74,30 +95,27 @@ public final class ImageFetcher {
   }
 
   private void fetchImage(Peer peer, boolean includeLog) {
-    if (isBusy() || !context.timers.isDue(retryTime)) {
+    if (isBusy() || !timers.isDue(retryTime)) {
       return;
     }
     source = peer;
     offerDeadline = Timers.NEVER;
-    context.emitEvent(
+    events.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());
-    context
-        .ports
-        .storage()
-        .fetchImage(
-            peer,
-            includeLog,
-            result -> {
-              if (!context.isStopped()) {
-                onFetched(peer, result, includeLog);
-              }
-            });
+    storage.fetchImage(
+        peer,
+        includeLog,
+        result -> {
+          if (!state.isStopped()) {
+            onFetched(peer, result, includeLog);
+          }
+        });
   }
 
   private void onFetched(Peer peer, FetchResult result, boolean includeLog) {
     source = null;
-    context.timers.requestReview();
+    timers.requestReview();
     switch (result) {
       case StagedImage image when isInstallable(image, includeLog) ->
           installImage(peer, image.log(), includeLog);
@@ -105,8 +123,8 @@ public final class ImageFetcher {
       default -> {
         snapshotNeedsLog |= result instanceof StagedImage && !log.hasStore();
         failedSource = peer;
-        retryTime = context.timers.now() + context.drawBackoff(context.timing.heartbeatInterval());
-        context.ports.storage().discardImage();
+        retryTime = timers.now() + timers.drawBackoff(timing.heartbeatInterval());
+        storage.discardImage();
       }
     }
   }
@@ -120,14 +138,14 @@ public final class ImageFetcher {
     if (shortage.fitsOnlyWithoutStore()
         && acceptsImageOf(shortage.historyId())
         && isMissingFromLog(shortage.appliedPosition())) {
-      context.emitEvent(ReplicaEvent.Kind.STORE_DISCARDED, shortage.describeShortage());
-      context.resetRoles();
+      events.emitEvent(ReplicaEvent.Kind.STORE_DISCARDED, shortage.describeShortage());
+      state.becomeFollower("the store is discarded");
       discardingStore = true;
       log.discardStore(() -> discardingStore = false);
     } else {
       // Each attempt makes the source flush its store for a checkpoint.
       int exponent = Math.min(shortageCount++, MAX_SHORTAGE_BACKOFF_EXPONENT);
-      retryTime = context.timers.now() + (context.timing.electionTimeout() << exponent);
+      retryTime = timers.now() + (timing.electionTimeout() << exponent);
     }
   }
 
@@ -135,13 +153,13 @@ public final class ImageFetcher {
     failedSource = null;
     shortageCount = 0;
     snapshotNeedsLog = false;
-    context.observeTerm(summary.lastPosition().term());
-    context.resetRoles();
+    state.observeTerm(summary.lastPosition().term());
+    state.becomeFollower("an image replaces the log");
     applier.restartAfter(summary.appliedIndex());
     log.install(
         summary,
         () ->
-            context.emitEvent(
+            events.emitEvent(
                 includeLog
                     ? ReplicaEvent.Kind.LOG_COPY_INSTALLED
                     : ReplicaEvent.Kind.SNAPSHOT_INSTALLED,
@@ -149,10 +167,8 @@ public final class ImageFetcher {
   }
 
   private boolean acceptsImageOf(HistoryId historyId) {
-    History history = context.getHistory();
-    return history != null
-        && history.id().equals(historyId)
-        && !context.leaderContact.isSelfLeading();
+    History history = state.getHistory();
+    return history != null && history.id().equals(historyId) && !state.isLeader();
   }
 
   private boolean isMissingFromLog(LogPosition committed) {
@@ -165,7 +181,7 @@ public final class ImageFetcher {
     }
     LogPosition last = image.log().lastPosition();
     if (includeLog) {
-      return (!context.leaderContact.hasLeader() || !log.hasStore())
+      return (!leaderContact.hasLeader() || !log.hasStore())
           && last.isAfter(log.getLastPosition())
           && containsCommittedPrefix(image.log());
     }

@@ -5,14 +5,19 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements that a follower or a witness owes to the leader of the current term. */
 public final class LeaderLink {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Messenger messenger;
+  private final Timing timing;
   private final LogView log;
   private final Supplier<Message.@Nullable ClockSample> createClockSample;
   private @Nullable Peer leader;
@@ -23,14 +28,19 @@ public final class LeaderLink {
   /** When the first message since the last response arrived. */
   private long unansweredSinceTime = Timers.NEVER;
 
-  LeaderLink(
-      ReplicaContext context,
+  public LeaderLink(
+      ReplicaState state,
+      Timers timers,
+      Messenger messenger,
       LogView log,
       Supplier<Message.@Nullable ClockSample> createClockSample) {
-    this.context = context;
+    this.state = state;
+    this.timers = timers;
+    this.messenger = messenger;
+    this.timing = timers.getTiming();
     this.log = log;
     this.createClockSample = createClockSample;
-    context.addRoleReset(() -> {
+    state.addRoleListener(_ -> {
       leader = null;
       readRound = 0;
       reportedMatchIndex = LogIndex.ZERO;
@@ -41,23 +51,23 @@ public final class LeaderLink {
 
   /** Takes {@code sender} as the leader, unless its term has ended, which it is then told. */
   boolean acceptLeader(Peer sender, Term term, long round) {
-    if (context.getTerm().isAfter(term)) {
-      context.send(sender, new Message.AppendResponse(LogIndex.ZERO, LogIndex.ZERO, 0, null, null));
+    if (state.getTerm().isAfter(term)) {
+      messenger.send(
+          sender, new Message.AppendResponse(LogIndex.ZERO, LogIndex.ZERO, 0, null, null));
       return false;
     }
-    context.observeTerm(term);
-    if (context.leaderContact.isSelfLeading() || (leader != null && !leader.equals(sender))) {
+    state.observeTerm(term);
+    if (state.isLeader() || (leader != null && !leader.equals(sender))) {
       // Two leaders in one term: possible only beyond the fault bound. A new term ends both.
-      context.observeTerm(term.next());
+      state.observeTerm(term.next());
       return false;
     }
     leader = sender;
-    context.leaderContact.recordContact(sender);
-    long now = context.timers.now();
+    state.followLeader(sender);
+    long now = timers.now();
     unansweredSinceTime = Math.min(unansweredSinceTime, now);
     // Entries are acknowledged only after their sync, and heartbeats may be queued behind them.
-    responseDue |=
-        round > readRound || now - unansweredSinceTime >= context.timing.heartbeatInterval();
+    responseDue |= round > readRound || now - unansweredSinceTime >= timing.heartbeatInterval();
     readRound = Math.max(readRound, round);
     return true;
   }
@@ -78,7 +88,7 @@ public final class LeaderLink {
     unansweredSinceTime = Timers.NEVER;
     if (leader != null) {
       reportedMatchIndex = matchIndex;
-      context.send(
+      messenger.send(
           leader,
           new Message.AppendResponse(
               matchIndex, log.getCommitIndex(), readRound, mismatch, createClockSample.get()));

@@ -11,7 +11,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,7 +25,8 @@ public final class Progress {
 
   private record InFlightAppend(LogIndex lastIndex, long byteCount) {}
 
-  private final ReplicaContext context;
+  private final Timers timers;
+  private final Timing timing;
   private final Peer peer;
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
@@ -53,13 +54,14 @@ public final class Progress {
   private long catchUpStartTime = Timers.LONG_AGO;
   private boolean caughtUp;
 
-  Progress(ReplicaContext context, Peer peer, Report report, LogIndex lastIndex) {
-    this.context = context;
+  Progress(Timers timers, Peer peer, Report report, LogIndex lastIndex) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.peer = peer;
     this.report = report;
-    this.lagCredit = new LagCredit(context.timers, context.timing);
+    this.lagCredit = new LagCredit(timers, timing);
     this.nextIndex = lastIndex.next();
-    this.lastResponseTime = context.timers.now();
+    this.lastResponseTime = timers.now();
     startCatchUpRound(lastIndex);
   }
 
@@ -105,7 +107,7 @@ public final class Progress {
 
   /** Returns whether the process has answered, or was first asked, within the election timeout. */
   public boolean isAlive() {
-    return context.timers.now() - lastResponseTime < context.timing.electionTimeout();
+    return timers.now() - lastResponseTime < timing.electionTimeout();
   }
 
   /** Returns whether the leader can expect the process to store and acknowledge entries. */
@@ -118,8 +120,7 @@ public final class Progress {
 
   /** Returns whether the process trails the leader by less than an election timeout. */
   public boolean isCaughtUp() {
-    return isWitness()
-        || (caughtUp && !context.timers.isDue(catchUpStartTime + context.timing.electionTimeout()));
+    return isWitness() || (caughtUp && !timers.isDue(catchUpStartTime + timing.electionTimeout()));
   }
 
   /** Makes the next message carry {@code round}, and has one sent in this pass. */
@@ -202,7 +203,7 @@ public final class Progress {
         "a process has one generation in a term",
         peer);
     generation = responseGeneration;
-    lastResponseTime = context.timers.now();
+    lastResponseTime = timers.now();
     confirmedReadRound = Math.max(confirmedReadRound, response.readRound());
     commitIndex = commitIndex.max(response.commitIndex());
     matchIndex = matchIndex.max(response.matchIndex().min(lastIndex));
@@ -216,14 +217,14 @@ public final class Progress {
     if (matchIndex.isAtLeast(catchUpTarget)) {
       caughtUp =
           matchIndex.equals(lastIndex)
-              || context.timers.now() - catchUpStartTime < context.timing.electionTimeout();
+              || timers.now() - catchUpStartTime < timing.electionTimeout();
       startCatchUpRound(lastIndex);
     }
   }
 
   private void startCatchUpRound(LogIndex lastIndex) {
     catchUpTarget = lastIndex;
-    catchUpStartTime = context.timers.now();
+    catchUpStartTime = timers.now();
   }
 
   /** Sends entries from {@code firstIndex} on without a probe. A mismatch starts one. */

@@ -10,7 +10,9 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.FollowerStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The processes that a leader replicates to, and which of them count. */
 public final class ProgressTable {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
   private final ReplicatedLog log;
   private final List<Progress> progresses = new ArrayList<>();
 
-  public ProgressTable(ReplicaContext context, ReplicatedLog log) {
-    this.context = context;
+  public ProgressTable(ReplicaState state, Timers timers, PeerTable peers, ReplicatedLog log) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
     this.log = log;
   }
 
@@ -51,13 +57,13 @@ public final class ProgressTable {
   /** Starts and stops following the connected processes according to their reports. */
   public void review() {
     progresses.removeIf(
-        progress -> !isEligible(progress.getPeer(), context.peers.findReport(progress.getPeer())));
-    for (Peer peer : context.peers.getConnectedPeers()) {
-      Report report = context.peers.findReport(peer);
+        progress -> !isEligible(progress.getPeer(), peers.findReport(progress.getPeer())));
+    for (Peer peer : peers.getConnectedPeers()) {
+      Report report = peers.findReport(peer);
       if (report != null && isEligible(peer, report)) {
         Progress progress = findProgress(peer);
         if (progress == null) {
-          progresses.add(new Progress(context, peer, report, log.getLastIndex()));
+          progresses.add(new Progress(timers, peer, report, log.getLastIndex()));
         } else {
           progress.setReport(report);
         }
@@ -71,7 +77,7 @@ public final class ProgressTable {
         && seat != null
         && seat.kind() == report.kind()
         && report.volumeUse() == VolumeUse.OWN
-        && (report.history() == null || report.hasHistory(requireNonNull(context.getHistory())))
+        && (report.history() == null || report.hasHistory(requireNonNull(state.getHistory())))
         && !getLatestMembership().supersedes(peer.name(), report.tenure());
   }
 
@@ -95,7 +101,7 @@ public final class ProgressTable {
   }
 
   public boolean isSelf(Seat seat) {
-    return seat.isHeldBy(context.getGeneration());
+    return seat.isHeldBy(state.getGeneration());
   }
 
   /** Returns up to where the holder of {@code seat} has the leader's log on its volume. */

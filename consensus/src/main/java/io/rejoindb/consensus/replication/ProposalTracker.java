@@ -4,8 +4,9 @@ import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ProposalCallback;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,38 +21,42 @@ public final class ProposalTracker {
   private record Proposal(
       @Nullable History history, LogPosition position, ProposalCallback callback) {}
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private Term endedTerm = Term.ZERO;
   private long outcomeDeadline = Timers.NEVER;
 
-  public ProposalTracker(ReplicaContext context, ReplicatedLog log) {
-    this.context = context;
+  public ProposalTracker(ReplicaState state, Timers timers, ReplicatedLog log) {
+    this.state = state;
+    this.timers = timers;
+    this.timing = timers.getTiming();
     this.log = log;
   }
 
   public void add(LogPosition position, ProposalCallback callback) {
-    proposals.addLast(new Proposal(context.getHistory(), position, callback));
+    proposals.addLast(new Proposal(state.getHistory(), position, callback));
   }
 
   public void onLeadershipEnded(Term term) {
     endedTerm = term;
-    outcomeDeadline = context.timers.now() + OUTCOME_TIMEOUT * context.timing.electionTimeout();
+    outcomeDeadline = timers.now() + OUTCOME_TIMEOUT * timing.electionTimeout();
   }
 
   public void flush() {
     while (!proposals.isEmpty()) {
       LogPosition position = proposals.getFirst().position();
-      if (!Objects.equals(proposals.getFirst().history(), context.getHistory())) {
+      if (!Objects.equals(proposals.getFirst().history(), state.getHistory())) {
         // What a forced history commits says nothing about the history that the client wrote to.
         proposals.removeFirst().callback().onOutcomeUnknown();
       } else if (log.getCommitIndex().isAtLeast(position.index())) {
         completeCommittedIndex(proposals.removeFirst());
       } else if (log.getCommitPosition().term().isAfter(position.term())) {
         proposals.removeFirst().callback().onNotApplied();
-      } else if (context.isStopped()
-          || (!position.term().isAfter(endedTerm) && context.timers.isDue(outcomeDeadline))) {
+      } else if (state.isStopped()
+          || (!position.term().isAfter(endedTerm) && timers.isDue(outcomeDeadline))) {
         proposals.removeFirst().callback().onOutcomeUnknown();
       } else {
         return;

@@ -10,12 +10,17 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the leader's log to the data members, pipelined within a window for each. */
@@ -28,7 +33,12 @@ public final class Replicator {
   /** Acknowledgements must be frequent enough for {@link LagCredit} to measure their rate. */
   private static final int MIN_APPENDS_PER_MAX_LAG = 16;
 
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Messenger messenger;
+  private final ReplicaStorage storage;
+  private final RandomGenerator random;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final LocalClock clock;
@@ -42,15 +52,26 @@ public final class Replicator {
   private @Nullable LogIndex retainedIndex;
 
   public Replicator(
-      ReplicaContext context, ReplicatedLog log, ProgressTable followers, LocalClock clock) {
-    this.context = context;
+      ReplicaState state,
+      Timers timers,
+      Messenger messenger,
+      ReplicaStorage storage,
+      RandomGenerator random,
+      ReplicatedLog log,
+      ProgressTable followers,
+      LocalClock clock) {
+    this.state = state;
+    this.timers = timers;
+    this.messenger = messenger;
+    this.storage = storage;
+    this.random = random;
+    this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
     this.clock = clock;
-    this.term = context.getTerm();
+    this.term = state.getTerm();
     this.maxAppendByteCount =
-        Math.clamp(
-            context.timing.maxLagByteCount() / MIN_APPENDS_PER_MAX_LAG, 1, MAX_APPEND_BYTE_COUNT);
+        Math.clamp(timing.maxLagByteCount() / MIN_APPENDS_PER_MAX_LAG, 1, MAX_APPEND_BYTE_COUNT);
   }
 
   public void onResponse(
@@ -76,7 +97,7 @@ public final class Replicator {
       MemberName receiver = progress.getPeer().name();
       Peer source = chooseSnapshotSource(snapshotSources.get(receiver));
       snapshotSources.putIfAbsent(receiver, source.name());
-      context.send(progress.getPeer(), new Message.SnapshotOffer(source, log.getBase()));
+      messenger.send(progress.getPeer(), new Message.SnapshotOffer(source, log.getBase()));
     }
   }
 
@@ -98,18 +119,17 @@ public final class Replicator {
       }
     }
     return sources.isEmpty()
-        ? context.getSelf()
-        : sources.get(context.ports.random().nextInt(sources.size())).getPeer();
+        ? state.getSelf()
+        : sources.get(random.nextInt(sources.size())).getPeer();
   }
 
   public void review() {
-    if (context.timers.isDue(nextHeartbeatTime)) {
-      long interval = context.timing.heartbeatInterval();
-      nextHeartbeatTime = context.timers.now() + interval;
-      context.timers.scheduleReview(nextHeartbeatTime);
+    if (timers.isDue(nextHeartbeatTime)) {
+      long interval = timing.heartbeatInterval();
+      nextHeartbeatTime = timers.now() + interval;
+      timers.scheduleReview(nextHeartbeatTime);
       for (Progress progress : followers.getAll()) {
-        if (progress.isWitness()
-            || context.timers.now() - progress.getLastResponseTime() >= interval / 2) {
+        if (progress.isWitness() || timers.now() - progress.getLastResponseTime() >= interval / 2) {
           progress.requestMessage();
         }
       }
@@ -144,7 +164,7 @@ public final class Replicator {
   private void retainLog(@Nullable LogIndex firstIndex) {
     if (!Objects.equals(firstIndex, retainedIndex)) {
       retainedIndex = firstIndex;
-      context.ports.storage().retainLog(firstIndex);
+      storage.retainLog(firstIndex);
     }
   }
 
@@ -176,8 +196,8 @@ public final class Replicator {
         entries -> {
           progress.setReading(false);
           boolean stillDue =
-              context.getTerm().equals(term)
-                  && context.leaderContact.isSelfLeading()
+              state.getTerm().equals(term)
+                  && state.isLeader()
                   && progress.canSendEntries()
                   && progress.getNextIndex().equals(firstIndex)
                   && firstIndex.isAfter(log.getBase().index());
@@ -203,7 +223,7 @@ public final class Replicator {
 
   private void sendAppend(Progress progress, List<LogEntry> entries) {
     LogPosition previous = log.getPosition(progress.getNextIndex().previous());
-    context.send(
+    messenger.send(
         progress.getPeer(),
         new Message.Append(
             previous,

@@ -6,18 +6,18 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.state.ReplicaState;
 
 /** A witness's side of replication. */
 public final class WitnessFollower {
-  private final ReplicaContext context;
+  private final ReplicaState state;
   private final WitnessLog log;
   private final LeaderLink link;
 
-  public WitnessFollower(ReplicaContext context, WitnessLog log) {
-    this.context = context;
+  public WitnessFollower(ReplicaState state, WitnessLog log, LeaderLink link) {
+    this.state = state;
     this.log = log;
-    this.link = new LeaderLink(context, log, () -> null);
+    this.link = link;
   }
 
   public void onUpdate(Peer sender, Term term, Message.WitnessUpdate update) {
@@ -32,6 +32,6 @@ public final class WitnessFollower {
 
   public void flush() {
     LogPosition durable = log.getDurablePosition();
-    link.flush(durable.term().equals(context.getTerm()) ? durable.index() : LogIndex.ZERO);
+    link.flush(durable.term().equals(state.getTerm()) ? durable.index() : LogIndex.ZERO);
   }
 }

@@ -7,7 +7,10 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.state.ReplicaContext;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.Messenger;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 
 /**
  * Sends positions to the witnesses: with each heartbeat, and promptly only when a commit is waiting
@@ -15,7 +18,10 @@ import io.rejoindb.consensus.state.ReplicaContext;
  * data seats, so that a witness never blocks an election for an entry that could be lost.
  */
 public final class WitnessReplicator {
-  private final ReplicaContext context;
+  private final ReplicaState state;
+  private final Timers timers;
+  private final Messenger messenger;
+  private final Timing timing;
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final MajorityLatency majorityLatency;
@@ -23,12 +29,19 @@ public final class WitnessReplicator {
   private LogIndex awaitedIndex = LogIndex.ZERO;
   private long awaitedSinceTime;
 
-  public WitnessReplicator(ReplicaContext context, ReplicatedLog log, ProgressTable followers) {
-    this.context = context;
+  public WitnessReplicator(
+      ReplicaState state,
+      Timers timers,
+      Messenger messenger,
+      ReplicatedLog log,
+      ProgressTable followers) {
+    this.state = state;
+    this.timers = timers;
+    this.messenger = messenger;
+    this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.majorityLatency =
-        new MajorityLatency(context.timing.hedgeDelay(), context.timing.heartbeatInterval());
+    this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
   }
 
   public void flush() {
@@ -36,8 +49,7 @@ public final class WitnessReplicator {
     LogIndex heldIndex =
         log.getCommitIndex()
             .max(new LogIndex(Quorum.findDataMajorityValue(membership, followers::getMatchValue)));
-    majorityLatency.recordProgress(
-        log.getLastIndex().value(), heldIndex.value(), context.timers.now());
+    majorityLatency.recordProgress(log.getLastIndex().value(), heldIndex.value(), timers.now());
     boolean urgent =
         heldIndex.isAfter(log.getCommitIndex().max(promptlySentIndex))
             && isCommitOverdue(membership, heldIndex);
@@ -54,10 +66,10 @@ public final class WitnessReplicator {
   private boolean isCommitOverdue(Membership membership, LogIndex heldIndex) {
     if (log.getCommitIndex().isAtLeast(awaitedIndex)) {
       awaitedIndex = heldIndex;
-      awaitedSinceTime = context.timers.now();
+      awaitedSinceTime = timers.now();
     }
     // The witness needs about as long as the majority did, so asking it earlier gains little.
-    long hedgeDelay = Math.max(context.timing.hedgeDelay(), majorityLatency.getLatency());
+    long hedgeDelay = Math.max(timing.hedgeDelay(), majorityLatency.getLatency());
     // The data voters cannot commit it soon if too few have even the last entry that needed a
     // witness.
     return !Quorum.isReached(
@@ -66,14 +78,14 @@ public final class WitnessReplicator {
                 !seat.isWitness()
                     && followers.isResponsive(seat)
                     && followers.getMatchValue(seat) >= promptlySentIndex.value())
-        || context.timers.isPassDue(awaitedSinceTime + hedgeDelay);
+        || timers.isPassDue(awaitedSinceTime + hedgeDelay);
   }
 
   private void sendUpdate(Progress witness, LogPosition held) {
     long readRound = witness.getRequestedReadRound();
     MembershipEntry membership = log.findMembershipAt(held.index());
-    if (membership == null || !held.term().equals(context.getTerm())) {
-      context.send(
+    if (membership == null || !held.term().equals(state.getTerm())) {
+      messenger.send(
           witness.getPeer(), new Message.WitnessUpdate(null, null, LogIndex.ZERO, null, readRound));
       return;
     }
@@ -81,7 +93,7 @@ public final class WitnessReplicator {
     boolean holdsMembership = witness.getMatchIndex().isAtLeast(membership.index());
     boolean holdsCommitted =
         committed == null || witness.getCommitIndex().isAtLeast(committed.index());
-    context.send(
+    messenger.send(
         witness.getPeer(),
         new Message.WitnessUpdate(
             held,

@@ -15,8 +15,6 @@ import java.util.function.Predicate;
 public final class DeclarationTable {
   private final Map<MemberName, LossDeclaration> declarations = new TreeMap<>();
 
-  DeclarationTable() {}
-
   public List<LossDeclaration> getAll() {
     return List.copyOf(declarations.values());
   }

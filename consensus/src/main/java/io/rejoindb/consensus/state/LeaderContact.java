@@ -17,7 +17,7 @@ public final class LeaderContact {
 
   private long suspectContactTime;
 
-  LeaderContact(Peer self, Timers timers, SilenceTimeout timeout) {
+  public LeaderContact(Peer self, Timers timers, SilenceTimeout timeout) {
     this.self = self;
     this.timers = timers;
     this.timeout = timeout;
@@ -60,7 +60,11 @@ public final class LeaderContact {
     return leader;
   }
 
-  public boolean isSelfLeading() {
+  void recordRecovery() {
+    timeout.recordRecovery();
+  }
+
+  private boolean isSelfLeading() {
     return self.equals(leader);
   }
 

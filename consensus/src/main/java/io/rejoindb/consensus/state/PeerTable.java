@@ -45,7 +45,7 @@ public final class PeerTable {
   private final Map<MemberName, Long> departureTimes = new HashMap<>();
   private final Map<MemberName, Generation> goneGenerations = new HashMap<>();
 
-  PeerTable(Timers timers, Timing timing) {
+  public PeerTable(Timers timers, Timing timing) {
     this.timers = timers;
     this.timing = timing;
   }

@@ -17,7 +17,7 @@ public final class SilenceTimeout {
   private long extendedTimeout;
   private long extensionEndTime = Timers.LONG_AGO;
 
-  SilenceTimeout(Timers timers, Timing timing) {
+  public SilenceTimeout(Timers timers, Timing timing) {
     this.timers = timers;
     this.timing = timing;
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.state;
 
 import io.rejoindb.consensus.model.Timing;
+import java.util.random.RandomGenerator;
 
 /**
  * The core's time, and when it next has work.
@@ -24,6 +25,8 @@ public final class Timers {
   /** The stalls of a series are at most this many election timeouts apart. */
   private static final int STALL_SERIES_GAP = 30;
 
+  private final Timing timing;
+  private final RandomGenerator random;
   private final long stallThreshold;
   private final long maxReviewInterval;
   private long hostTime;
@@ -33,7 +36,9 @@ public final class Timers {
   private long reviewDeadline;
   private long passDeadline = NEVER;
 
-  Timers(Timing timing, long hostTime) {
+  public Timers(Timing timing, RandomGenerator random, long hostTime) {
+    this.timing = timing;
+    this.random = random;
     this.stallThreshold = timing.electionTimeout();
     this.maxReviewInterval = timing.electionTimeout() / 3;
     this.hostTime = hostTime;
@@ -55,6 +60,15 @@ public final class Timers {
       stallCount = 0;
     }
     return stalled;
+  }
+
+  public Timing getTiming() {
+    return timing;
+  }
+
+  /** Returns a random duration from {@code minimum} up to twice that. */
+  public long drawBackoff(long minimum) {
+    return minimum + random.nextLong(minimum);
   }
 
   public boolean isStarved() {

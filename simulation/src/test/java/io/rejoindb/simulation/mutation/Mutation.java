@@ -47,11 +47,7 @@ enum Mutation {
           "!seat.isAbsent() && evidence.hasMatchingVolume(seat) ?")),
   PREPARE_KEEPS_GENERATION(
       Scenario.REUNITE_ZOMBIES_WITH_PREPARED_MEMBER,
-      new Patch(
-          "consensus.state.ReplicaContext",
-          "GenerationId generation = GenerationId.draw(ports.random());",
-          "GenerationId generation = getGeneration();"),
-      new Patch("consensus.state.ReplicaContext", ".withNewGeneration(generation)", "")),
+      new Patch("consensus.state.ReplicaState", ".withNewGeneration(generation)", "")),
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
       new Patch(
@@ -82,7 +78,7 @@ enum Mutation {
       Scenario.RESUME_DONOR_WITH_OUTDATED_OFFER,
       new Patch(
           "consensus.recovery.Participant",
-          "context.identity.volumeUse() == VolumeUse.DONOR",
+          "state.getIdentity().volumeUse() == VolumeUse.DONOR",
           "false")),
 
   DONATED_SEAT_BECOMES_PLACEHOLDER(
@@ -101,7 +97,7 @@ enum Mutation {
 
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("consensus.rejoin.AdmissionState", ".filter(context::hasOpened)", "")),
+      new Patch("consensus.rejoin.AdmissionState", ".filter(state::hasOpened)", "")),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
@@ -138,18 +134,18 @@ enum Mutation {
           "this.log = log;",
           """
           this.log = log;
-          context.state.getCurrent().declarations().forEach(context.declarations::add);
+          state.getCurrent().declarations().forEach(declarations::add);
           """),
       new Patch(
           "consensus.recovery.LossDeclarations",
           "|| isHeard(declaration));",
           """
           || isHeard(declaration));
-          var state = context.state.getCurrent();
-          if (!state.declarations().equals(context.declarations.getAll())) {
-            context.state.update(state.withDeclarations(context.declarations.getAll()));
+          if (!state.getCurrent().declarations().equals(declarations.getAll())) {
+            state.saveState(state.getCurrent().withDeclarations(declarations.getAll()));
           }
-          """)),
+          """),
+      new Patch("consensus.state.ReplicaState", "private void saveState", "public void saveState")),
   LOG_CLEARED_BEFORE_INSTALL(
       Scenario.CRASH_DURING_SNAPSHOT_FETCH,
       new Patch(
