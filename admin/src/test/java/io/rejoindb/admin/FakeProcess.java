@@ -4,6 +4,7 @@ import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -13,7 +14,6 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -91,7 +91,7 @@ public final class FakeProcess {
         generations,
         term,
         getPosition(),
-        proven ? new Tenure(getPosition(), generations) : null,
+        proven ? new AdmissionRecord(getPosition(), generations) : null,
         planId,
         null,
         List.of(),

@@ -19,12 +19,12 @@ import static io.rejoindb.consensus.codec.ValueCodec.writeName;
 import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
 import static io.rejoindb.consensus.codec.ValueCodec.writeTerm;
 
+import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessRecord;
@@ -62,7 +62,7 @@ public final class StateCodec {
     out.writeList(report.generations(), ValueCodec::writeGenerationId);
     writeTerm(out, report.term());
     writePosition(out, report.lastPosition());
-    out.writeNullable(report.tenure(), StateCodec::writeTenure);
+    out.writeNullable(report.tenure(), StateCodec::writeAdmission);
     out.writeNullable(report.planId(), ValueCodec::writeHistoryId);
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
@@ -81,7 +81,7 @@ public final class StateCodec {
         in.readList(ValueCodec::readGenerationId),
         readTerm(in),
         readPosition(in),
-        in.readNullable(StateCodec::readTenure),
+        in.readNullable(StateCodec::readAdmission),
         in.readNullable(ValueCodec::readHistoryId),
         in.readNullable(ValueCodec::readName),
         in.readList(StateCodec::readDeclaration),
@@ -98,13 +98,13 @@ public final class StateCodec {
     return new VolumeOffer(readName(in), in.readBoolean());
   }
 
-  private static void writeTenure(Encoder out, Tenure tenure) {
-    writePosition(out, tenure.admittedAt());
-    out.writeList(tenure.openedGenerations(), ValueCodec::writeGenerationId);
+  private static void writeAdmission(Encoder out, AdmissionRecord admission) {
+    writePosition(out, admission.admittedAt());
+    out.writeList(admission.openedGenerations(), ValueCodec::writeGenerationId);
   }
 
-  private static Tenure readTenure(Decoder in) {
-    return new Tenure(readPosition(in), in.readList(ValueCodec::readGenerationId));
+  private static AdmissionRecord readAdmission(Decoder in) {
+    return new AdmissionRecord(readPosition(in), in.readList(ValueCodec::readGenerationId));
   }
 
   private static void writePlan(Encoder out, BootstrapPlan plan) {

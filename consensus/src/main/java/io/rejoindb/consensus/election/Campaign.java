@@ -20,6 +20,7 @@ import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ public final class Campaign {
 
   private final ReplicaState state;
   private final Timers timers;
+  private final Timer staggerTimer;
   private final PeerTable peers;
   private final LeaderContact leaderContact;
   private final Messenger messenger;
@@ -52,7 +54,7 @@ public final class Campaign {
   private @Nullable Set<MemberName> votes;
 
   private final Set<MemberName> refusals = new HashSet<>();
-  private long retryTime = Timers.LONG_AGO;
+  private final Timer retryTimer;
   private int attemptCount;
   private boolean wasLastLeader;
 
@@ -70,6 +72,8 @@ public final class Campaign {
       Runnable onElected) {
     this.state = state;
     this.timers = timers;
+    this.staggerTimer = timers.createTimer();
+    this.retryTimer = timers.createTimer();
     this.peers = peers;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
@@ -83,16 +87,18 @@ public final class Campaign {
     state.addRoleListener(_ -> cancel());
   }
 
-  public void review() {
+  public void tick() {
     if (leaderContact.hasLeader()) {
       cancel();
       attemptCount = 0;
       wasLastLeader = state.isLeader();
-      retryTime = Timers.LONG_AGO;
-    } else if (canCampaign()
-        && !mayBeUnableToReceive()
-        && timers.isDue(Math.max(retryTime, leaderContact.getLossTime() + getStagger()))) {
-      postponeBy(drawRetryDelay());
+      retryTimer.cancel();
+    } else if (canCampaign() && !mayBeUnableToReceive()) {
+      staggerTimer.setDeadline(leaderContact.getLossTime() + getStagger());
+      if (retryTimer.isRunning() || staggerTimer.isRunning()) {
+        return;
+      }
+      retryTimer.extend(drawRetryDelay());
       attemptCount++;
       preVotes = new HashSet<>(Set.of(state.getName()));
       messenger.broadcast(createPreVoteRequest());
@@ -128,7 +134,7 @@ public final class Campaign {
         || candidate.name().compareTo(state.getName()) < 0) {
       preVotes = null;
     }
-    postponeBy(request.preVote() ? timing.heartbeatInterval() : timing.electionTimeout());
+    retryTimer.extend(request.preVote() ? timing.heartbeatInterval() : timing.electionTimeout());
   }
 
   public void onTimeoutNow(Term term) {
@@ -167,8 +173,8 @@ public final class Campaign {
     peers.getConnectedPeers().forEach(peer -> undecided.add(peer.name()));
     undecided.removeAll(refusals);
     if (!isQuorum(undecided)) {
-      retryTime = Timers.LONG_AGO;
-      postponeBy(drawRetryDelay());
+      retryTimer.cancel();
+      retryTimer.extend(drawRetryDelay());
     }
   }
 
@@ -176,7 +182,7 @@ public final class Campaign {
     state.becomeCandidate();
     events.emitEvent(ReplicaEvent.Kind.ELECTION_STARTED, "term " + state.getTerm() + ": " + reason);
     // Votes wait for the voters' disks, so only a refusal is a reason to retry early.
-    postponeBy(timing.electionTimeout() + 2 * drawRetryDelay());
+    retryTimer.extend(timing.electionTimeout() + 2 * drawRetryDelay());
     refusals.clear();
     Set<MemberName> termVotes = new HashSet<>();
     votes = termVotes;
@@ -234,11 +240,6 @@ public final class Campaign {
   private long drawRetryDelay() {
     return timers.drawBackoff(
         (timing.heartbeatInterval() / 2) << Math.min(attemptCount, MAX_BACKOFF_EXPONENT));
-  }
-
-  private void postponeBy(long delay) {
-    retryTime = Math.max(retryTime, timers.now() + delay);
-    timers.scheduleReview(retryTime);
   }
 
   private Membership getMembership() {

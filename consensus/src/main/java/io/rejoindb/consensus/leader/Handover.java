@@ -16,6 +16,7 @@ import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
@@ -31,6 +32,7 @@ public final class Handover {
 
   private final ReplicaState state;
   private final Timers timers;
+  private final Timer retryTimer;
   private final Messenger messenger;
   private final EventEmitter events;
   private final LeaderCounter leaderCounter;
@@ -40,7 +42,7 @@ public final class Handover {
   private @Nullable Progress target;
   private @Nullable Peer failedTarget;
   private boolean targetTold;
-  private long deadline = Timers.LONG_AGO;
+  private final Timer attemptTimer;
 
   public Handover(
       ReplicaState state,
@@ -52,6 +54,8 @@ public final class Handover {
       ProgressTable followers) {
     this.state = state;
     this.timers = timers;
+    this.retryTimer = timers.createTimer();
+    this.attemptTimer = timers.createTimer();
     this.messenger = messenger;
     this.events = events;
     this.leaderCounter = leaderCounter;
@@ -74,7 +78,7 @@ public final class Handover {
 
   /** Returns whether the leader has served for a while since the last attempt timed out. */
   boolean isRetryDue() {
-    return !isActive() && timers.isDue(deadline + timing.electionTimeout());
+    return !isActive() && !retryTimer.isRunning();
   }
 
   /** Starts a transfer to {@code name}, or to the best voter if that is null. */
@@ -102,8 +106,9 @@ public final class Handover {
     }
     target = best.get();
     targetTold = false;
-    deadline = timers.now() + timing.electionTimeout();
-    timers.requestReview();
+    attemptTimer.start(timing.electionTimeout());
+    retryTimer.start(2 * timing.electionTimeout());
+    timers.requestTick();
     events.emitEvent(ReplicaEvent.Kind.TRANSFER_STARTED, target.getPeer().name(), reason);
     return RequestResult.accept("transferring leadership to " + target.getPeer().name());
   }
@@ -129,8 +134,8 @@ public final class Handover {
     return Math.abs(names.indexOf(voter.getPeer().name()) - names.indexOf(state.getName()));
   }
 
-  void review() {
-    if (target != null && timers.isDue(deadline)) {
+  void tick() {
+    if (target != null && !attemptTimer.isRunning()) {
       events.emitEvent(
           ReplicaEvent.Kind.TRANSFER_TIMED_OUT,
           target.getPeer().name(),

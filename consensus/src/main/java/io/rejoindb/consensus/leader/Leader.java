@@ -14,7 +14,6 @@ import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.reads.ReadRounds;
 import io.rejoindb.consensus.replication.CommitThrottle;
 import io.rejoindb.consensus.replication.Progress;
@@ -22,6 +21,7 @@ import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
   private final ReplicaState state;
   private final Timers timers;
-  private final Timing timing;
   private final ReplicatedLog log;
   private final Term term;
   private final LogIndex firstIndex;
-  private final long startTime;
+  private final Timer witnessDelayTimer;
   private final ProgressTable followers;
   private final QuorumMonitor quorumMonitor;
   private final Replicator replicator;
@@ -60,11 +59,10 @@ public final class Leader {
       ClockQuorum clockQuorum) {
     this.state = state;
     this.timers = timers;
-    this.timing = timers.getTiming();
     this.log = log;
     this.term = state.getTerm();
     this.firstIndex = log.getLastIndex();
-    this.startTime = timers.now();
+    this.witnessDelayTimer = timers.startTimer(timers.getTiming().witnessDelay());
     this.followers = followers;
     this.quorumMonitor = quorumMonitor;
     this.replicator = replicator;
@@ -119,7 +117,7 @@ public final class Leader {
       replicator.onResponse(progress, generation, response);
       clockQuorum.recordSample(progress, response.clockSample());
       if (!settled) {
-        timers.requestReview();
+        timers.requestTick();
       }
     }
   }
@@ -134,15 +132,15 @@ public final class Leader {
           || followers.getLatestMembership().index().isAfter(log.getCommitIndex())) {
         // Followers become proven by learning of this commit, so it does not wait for a heartbeat.
         followers.getAll().forEach(Progress::requestMessage);
-        timers.requestReview();
+        timers.requestTick();
       }
       log.commitTo(agreedIndex);
     }
   }
 
   /** Returns false if the leader has lost its quorum and must step down. */
-  boolean review() {
-    followers.review();
+  boolean tick() {
+    followers.tick();
     quorumState = quorumMonitor.checkQuorum(isRecoveryUncommitted());
     if (quorumState == QuorumMonitor.State.LOST) {
       return false;
@@ -150,8 +148,8 @@ public final class Leader {
     if (!hasLiveQuorum()) {
       reads.rejectAll();
     }
-    replicator.review();
-    handover.review();
+    replicator.tick();
+    handover.tick();
     String handoverReason = findHandoverReason();
     if (handoverReason != null && handover.isRetryDue()) {
       handover.start(null, handoverReason);
@@ -175,7 +173,7 @@ public final class Leader {
    * before it commits, so only another recovery makes them count.
    */
   List<MemberName> listUnpreparedVoters() {
-    if (!isRecoveryUncommitted() || !timers.isDue(startTime + timing.witnessDelay())) {
+    if (!isRecoveryUncommitted() || witnessDelayTimer.isRunning()) {
       return List.of();
     }
     Membership membership = followers.getMembership();

@@ -23,6 +23,7 @@ import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ProposalTracker;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -49,7 +50,7 @@ public final class Leadership {
   private @Nullable ServingSession session;
   private long sessionCount;
   private @Nullable Peer successor;
-  private long successorDeadline;
+  private final Timer successorTimer;
 
   public Leadership(
       ReplicaState state,
@@ -61,6 +62,7 @@ public final class Leadership {
       Supplier<Leader> leaderFactory) {
     this.state = state;
     this.timers = timers;
+    this.successorTimer = timers.createTimer();
     this.events = events;
     this.listener = listener;
     this.timing = timers.getTiming();
@@ -86,7 +88,7 @@ public final class Leadership {
 
   /** Returns the process that this one has just handed over to, and which may not lead yet. */
   public @Nullable Peer findSuccessor() {
-    return successor == null || timers.isDue(successorDeadline) ? null : successor;
+    return successorTimer.isRunning() ? successor : null;
   }
 
   public void startAfterElection() {
@@ -113,7 +115,7 @@ public final class Leadership {
     successor = former == null ? null : former.getHandover().findCampaigningTarget();
     if (former != null) {
       leader = null;
-      successorDeadline = timers.now() + timing.electionTimeout();
+      successorTimer.start(timing.electionTimeout());
       endSession();
       former.close();
       proposals.onLeadershipEnded(former.getTerm());
@@ -180,11 +182,11 @@ public final class Leadership {
     proposals.flush();
   }
 
-  public void review() {
+  public void tick() {
     // A session starts only when the whole log is committed. Starting it first keeps the membership
     // changes that remove the former leader from delaying it by one commit each.
     updateSession();
-    if (leader != null && !leader.review()) {
+    if (leader != null && !leader.tick()) {
       state.becomeFollower("no quorum answers");
     }
   }
@@ -222,7 +224,7 @@ public final class Leadership {
               leader.getTerm(),
               log.getLastIndex());
       listener.onServingStarted(session);
-      timers.requestReview();
+      timers.requestTick();
     }
   }
 
@@ -230,7 +232,7 @@ public final class Leadership {
     if (session != null) {
       session = null;
       listener.onServingStopped();
-      timers.requestReview();
+      timers.requestTick();
     }
   }
 }

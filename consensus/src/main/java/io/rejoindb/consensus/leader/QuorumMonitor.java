@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.SilenceTimeout;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 
 /**
@@ -23,6 +24,8 @@ public final class QuorumMonitor {
   }
 
   private final Timers timers;
+  private final Timer stepDownTimer;
+  private final Timer servingTimer;
   private final SilenceTimeout silenceTimeout;
   private final Timing timing;
   private final ProgressTable followers;
@@ -33,6 +36,8 @@ public final class QuorumMonitor {
 
   public QuorumMonitor(Timers timers, SilenceTimeout silenceTimeout, ProgressTable followers) {
     this.timers = timers;
+    this.stepDownTimer = timers.createTimer();
+    this.servingTimer = timers.createTimer();
     this.silenceTimeout = silenceTimeout;
     this.timing = timers.getTiming();
     this.followers = followers;
@@ -51,10 +56,12 @@ public final class QuorumMonitor {
     }
     lossTime = Math.min(lossTime, Math.max(now, earliestLossTime));
     long extension = silenceTimeout.getNanos() - electionTimeout;
-    if (!timers.isDue(lossTime + extension)) {
+    servingTimer.setDeadline(lossTime + extension);
+    if (servingTimer.isRunning()) {
       return State.LIVE;
     }
-    return timers.isDue(lossTime + getGracePeriod()) ? State.LOST : State.SILENT;
+    stepDownTimer.setDeadline(lossTime + getGracePeriod());
+    return stepDownTimer.isRunning() ? State.SILENT : State.LOST;
   }
 
   /**

@@ -144,7 +144,7 @@ public final class ReplicatedLog implements LogView {
       cache.add(entry);
       if (entry instanceof MembershipEntry membership) {
         memberships.add(membership);
-        timers.requestReview();
+        timers.requestTick();
       }
     }
     LogIndex lastIndex = getLastIndex();
@@ -194,7 +194,7 @@ public final class ReplicatedLog implements LogView {
     memberships.removeIf(membership -> membership.index().isAfter(lastIndex));
     durableIndex = durableIndex.min(lastIndex);
     rewriteCount++;
-    timers.requestReview();
+    timers.requestTick();
   }
 
   public void commitTo(LogIndex index) {
@@ -202,10 +202,10 @@ public final class ReplicatedLog implements LogView {
     commitIndex = advanceIndex(commitIndex, index);
   }
 
-  /** Returns the later index, and requests a review if the step may pass a membership. */
+  /** Returns the later index, and requests a tick if the step may pass a membership. */
   private LogIndex advanceIndex(LogIndex from, LogIndex to) {
     if (to.isAfter(from) && !memberships.isEmpty() && memberships.getLast().index().isAfter(from)) {
-      timers.requestReview();
+      timers.requestTick();
     }
     return from.max(to);
   }
@@ -290,7 +290,7 @@ public final class ReplicatedLog implements LogView {
             .trackWrite(() -> {
               installing = false;
               durableIndex = summary.lastIndex();
-              timers.requestReview();
+              timers.requestTick();
               onInstalled.run();
             }));
   }

@@ -157,14 +157,14 @@ public final class DataMember implements MemberBehavior {
   }
 
   @Override
-  public void review() {
+  public void tick() {
     activation.completeActivation();
     log.pruneMemberships();
 
-    imageFetcher.review();
-    campaign.review();
-    coordinator.review();
-    leadership.review();
+    imageFetcher.tick();
+    campaign.tick();
+    coordinator.tick();
+    leadership.tick();
     leadership.abandonStalledRecovery(coordinator::canRecover);
     applier.flush();
   }
@@ -173,7 +173,7 @@ public final class DataMember implements MemberBehavior {
   public void flush() {
     follower.flush();
     LogIndex sentIndex = leadership.flush();
-    // No request waits for a follower's state machine, and each review submits the remainder.
+    // No request waits for a follower's state machine, and each tick submits the remainder.
     if (leadership.isLeading()) {
       applier.flush();
     } else {

@@ -48,7 +48,7 @@ final class HostNotifier {
     return leaderHint;
   }
 
-  void review() {
+  void tick() {
     MembershipEntry latest = log.findLatestMembership();
     if (latest != null
         && (membership == null || !membership.position().equals(latest.position()))) {

@@ -17,8 +17,8 @@ import io.rejoindb.consensus.recovery.LossDeclarations;
 import io.rejoindb.consensus.recovery.Participant;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
-import io.rejoindb.consensus.rejoin.CheckIn;
 import io.rejoindb.consensus.rejoin.Fencing;
+import io.rejoindb.consensus.rejoin.StallBarrier;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts that every kind of core has, and the order in which a pass runs them. */
 public final class Member {
-  /** Bounds the reviews in one pass. Whatever is left is due in the next one. */
-  private static final int MAX_REVIEW_COUNT = 4;
+  /** Bounds the ticks in one pass. Whatever is left is due in the next one. */
+  private static final int MAX_TICK_COUNT = 4;
 
   public final LogView log;
   public final Announcer announcer;
@@ -42,7 +42,7 @@ public final class Member {
   final Participant participant;
   final Fencing fencing;
   final Ballot ballot;
-  final CheckIn checkIn;
+  final StallBarrier stallBarrier;
 
   private final SharedComponents shared;
   private final ReplicaState state;
@@ -112,7 +112,7 @@ public final class Member {
             shared.events(),
             log,
             admissionState);
-    checkIn = new CheckIn(state, timers, shared.peers(), shared.events(), log, announcer);
+    stallBarrier = new StallBarrier(state, timers, shared.peers(), shared.events(), log, announcer);
     notifier =
         new HostNotifier(
             state,
@@ -153,7 +153,7 @@ public final class Member {
       data.clock.advanceTo(hostTime);
     }
     if (timers.advanceTo(hostTime) && !state.isStopped()) {
-      checkIn.begin();
+      stallBarrier.begin();
     }
   }
 
@@ -164,36 +164,36 @@ public final class Member {
   }
 
   private void runPass() {
-    int reviewCount = 0;
+    int tickCount = 0;
     do {
-      boolean reviewDue = timers.isReviewDue();
-      if (reviewDue) {
-        timers.beginReview();
-        checkIn.review();
+      boolean tickDue = timers.isTickDue();
+      if (tickDue) {
+        timers.beginTick();
+        stallBarrier.tick();
       }
-      if (checkIn.isActive() || state.isStopped()) {
+      if (stallBarrier.isActive() || state.isStopped()) {
         return;
       }
       behavior.advanceCommitIndex();
-      if (reviewDue) {
-        review();
+      if (tickDue) {
+        tick();
       }
       if (state.isStopped()) {
         return;
       }
       behavior.flush();
-    } while (timers.isReviewDue() && ++reviewCount < MAX_REVIEW_COUNT);
+    } while (timers.isTickDue() && ++tickCount < MAX_TICK_COUNT);
   }
 
-  private void review() {
+  private void tick() {
     checkStorage();
-    admissionState.review();
+    admissionState.tick();
     if (!state.isStopped()) {
-      lossDeclarations.review();
-      behavior.review();
-      fencing.review();
-      announcer.review();
-      notifier.review();
+      lossDeclarations.tick();
+      behavior.tick();
+      fencing.tick();
+      announcer.tick();
+      notifier.tick();
     }
   }
 

@@ -15,10 +15,10 @@ public interface MemberBehavior {
 
   default void onVoteGranted(Peer candidate, Message.VoteRequest request) {}
 
-  /** Runs first in a pass, so that a review sees the latest commit index. */
+  /** Runs first in a pass, so that a tick sees the latest commit index. */
   default void advanceCommitIndex() {}
 
-  default void review() {}
+  default void tick() {}
 
   /** Runs last in a pass. */
   default void flush() {}

@@ -45,14 +45,14 @@ public final class MessageRouter {
     if (peer.equals(leaderContact.findLeader())) {
       leaderContact.clearLeader();
     }
-    timers.requestReview();
+    timers.requestTick();
   }
 
   public void onConnectionRefused(Address address) {
     for (Seat seat : listSeats()) {
       if (address.equals(seat.address()) && !peers.isGone(seat)) {
         peers.markGone(seat);
-        timers.requestReview();
+        timers.requestTick();
       }
     }
   }
@@ -71,8 +71,8 @@ public final class MessageRouter {
         }
       }
       default -> {
-        if (member.checkIn.isActive()) {
-          member.checkIn.deferMessage(() -> onMessage(sender, envelope));
+        if (member.stallBarrier.isActive()) {
+          member.stallBarrier.deferMessage(() -> onMessage(sender, envelope));
         } else {
           routeMessage(sender, envelope);
         }
@@ -110,7 +110,7 @@ public final class MessageRouter {
   }
 
   private void onAnnouncement(Peer sender, Message.Announcement announcement) {
-    timers.requestReview();
+    timers.requestTick();
     if (!peers.recordAnnouncement(sender, announcement) || !state.ownsVolume()) {
       return;
     }

@@ -73,7 +73,7 @@ final class Admission {
           seat.name(),
           "the responsive process at "
               + seat.address()
-              + " gives way to the one at "
+              + " is replaced by the one at "
               + report.address());
     }
   }

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.state.DeclarationTable;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
@@ -36,9 +37,10 @@ public final class MembershipPlanner {
   private final Map<MemberName, MemberName> replacements = new HashMap<>();
 
   /**
-   * A membership entry makes every member review and announce, so reconnecting clients go first.
+   * A membership entry makes every member run a tick and announce, so reconnecting clients go
+   * first.
    */
-  private final long firstRemovalTime;
+  private final Timer removalDelayTimer;
 
   public MembershipPlanner(
       ReplicaState state,
@@ -57,7 +59,7 @@ public final class MembershipPlanner {
     this.log = log;
     this.followers = followers;
     this.admission = new Admission(timers, followers);
-    this.firstRemovalTime = timers.now() + 2 * timing.heartbeatInterval();
+    this.removalDelayTimer = timers.startTimer(2 * timing.heartbeatInterval());
   }
 
   /** Appends the next membership if one is due. The previous one must be settled. */
@@ -107,7 +109,7 @@ public final class MembershipPlanner {
       return RequestResult.reject(newName + " is a member of the group already");
     }
     replacements.put(oldName, newName);
-    timers.requestReview();
+    timers.requestTick();
     return RequestResult.accept("replacing " + oldName + " by " + newName);
   }
 
@@ -137,9 +139,9 @@ public final class MembershipPlanner {
         replacements.remove(seat.name());
       }
     } else if (replacement != null) {
-      stepDown(change, seat, 0, "an administrator is replacing it");
+      demoteSeat(change, seat, 0, "an administrator is replacing it");
     } else if (seat.isPlaceholder()) {
-      stepDown(change, seat, 0, "the seat was a placeholder");
+      demoteSeat(change, seat, 0, "the seat was a placeholder");
     } else if (!followers.isResponsive(seat)) {
       planRemovalOfUnresponsive(change, seat);
     }
@@ -148,18 +150,18 @@ public final class MembershipPlanner {
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
     long silentTime = timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
     if (silentTime >= timing.absenceTimeout()) {
-      stepDown(
+      demoteSeat(
           change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
     } else if (declarations.getAll().stream()
         .anyMatch(declaration -> declaration.appliesTo(seat))) {
-      stepDown(change, seat, 0, "declared lost");
+      demoteSeat(change, seat, 0, "declared lost");
     } else if (!seat.isWitness()
-        && (seat.vacant() || (peers.isGone(seat) && timers.isDue(firstRemovalTime)))) {
-      stepDown(change, seat, 1, "its process is gone");
+        && (seat.vacant() || (peers.isGone(seat) && !removalDelayTimer.isRunning()))) {
+      demoteSeat(change, seat, 1, "its process is gone");
     }
   }
 
-  private static void stepDown(
+  private static void demoteSeat(
       MembershipChange change, Seat seat, int spareVoterCount, String reason) {
     if (seat.isVoter()) {
       change.tryStep(

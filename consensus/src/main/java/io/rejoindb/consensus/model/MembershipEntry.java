@@ -10,13 +10,14 @@ public record MembershipEntry(LogPosition position, Membership membership) imple
   }
 
   /**
-   * Returns whether this entry supersedes a process of {@code name}; never one without a tenure.
+   * Returns whether this entry supersedes a process of {@code name}; never one that is not
+   * admitted.
    */
-  public boolean supersedes(MemberName name, @Nullable Tenure tenure) {
-    if (tenure == null || !position.isAfter(tenure.admittedAt())) {
+  public boolean supersedes(MemberName name, @Nullable AdmissionRecord admission) {
+    if (admission == null || !position.isAfter(admission.admittedAt())) {
       return false;
     }
     Seat seat = membership.findSeat(name);
-    return seat == null || !seat.isListedIn(tenure.openedGenerations());
+    return seat == null || !seat.isListedIn(admission.openedGenerations());
   }
 }

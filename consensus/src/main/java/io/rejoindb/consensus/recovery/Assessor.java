@@ -13,6 +13,7 @@ import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.LinkedHashMap;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides from the current reports whether this process may start a Prepare. */
 public final class Assessor {
   private final ReplicaState state;
-  private final Timers timers;
+  private final Timer witnessDelayTimer;
   private final PeerTable peers;
   private final Messenger messenger;
   private final OutsideWatermarks outsideWatermarks;
@@ -45,7 +46,7 @@ public final class Assessor {
       AdmissionState admissionState,
       ImageFetcher imageFetcher) {
     this.state = state;
-    this.timers = timers;
+    this.witnessDelayTimer = timers.createTimer();
     this.peers = peers;
     this.messenger = messenger;
     this.outsideWatermarks = outsideWatermarks;
@@ -120,9 +121,13 @@ public final class Assessor {
                 evidence.getLatest(), false, evidence.getOwn().report().lastPosition()));
       }
     }
-    boolean mayUseWitness =
+    long lastHeardTime =
         evidence.listMissingMembers().stream()
-            .allMatch(name -> timers.isDue(peers.getLastHeardTime(name) + timing.witnessDelay()));
+            .mapToLong(peers::getLastHeardTime)
+            .max()
+            .orElse(Timers.MIN_TIME);
+    witnessDelayTimer.setDeadline(lastHeardTime + timing.witnessDelay());
+    boolean mayUseWitness = !witnessDelayTimer.isRunning();
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
     for (Watermark watermark : watermarks.values()) {
       if (obstacle == null) {

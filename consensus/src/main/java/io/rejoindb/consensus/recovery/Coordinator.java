@@ -105,7 +105,7 @@ public final class Coordinator {
     }
   }
 
-  public void review() {
+  public void tick() {
     if (leaderContact.hasLeader()) {
       cancelRound();
       assessor.onLeaderHeard();

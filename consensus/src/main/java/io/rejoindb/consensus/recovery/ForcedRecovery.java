@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -23,27 +24,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ForcedRecovery {
   private final ReplicaState state;
-  private final Timers timers;
+  private final Timer witnessDelayTimer;
   private final EventEmitter events;
   private final RandomGenerator random;
   private final Timing timing;
-  private long startTime = Timers.NEVER;
+  private boolean active;
 
   public ForcedRecovery(
       ReplicaState state, Timers timers, EventEmitter events, RandomGenerator random) {
     this.state = state;
-    this.timers = timers;
+    this.witnessDelayTimer = timers.createTimer();
     this.events = events;
     this.random = random;
     this.timing = timers.getTiming();
   }
 
   boolean isActive() {
-    return startTime != Timers.NEVER;
+    return active;
   }
 
   void finish() {
-    startTime = Timers.NEVER;
+    active = false;
   }
 
   RequestResult start(Evidence evidence) {
@@ -63,7 +64,8 @@ public final class ForcedRecovery {
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }
-    startTime = timers.now();
+    active = true;
+    witnessDelayTimer.start(timing.witnessDelay());
     return RequestResult.accept(startHistory(evidence, evidence.getHistory().epoch() + 1));
   }
 
@@ -96,7 +98,7 @@ public final class ForcedRecovery {
     }
     List<MemberName> pending =
         evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
-    if (!pending.isEmpty() && !timers.isDue(startTime + timing.witnessDelay())) {
+    if (!pending.isEmpty() && witnessDelayTimer.isRunning()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.IN_PROGRESS,
           pending,

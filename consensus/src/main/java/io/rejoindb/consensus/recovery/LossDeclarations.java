@@ -55,7 +55,7 @@ public final class LossDeclarations {
               + " no longer has a seat");
     }
     if (declarations.add(declaration)) {
-      timers.requestReview();
+      timers.requestTick();
       events.emitEvent(
           ReplicaEvent.Kind.DECLARED_LOST,
           declaration.name(),
@@ -64,7 +64,7 @@ public final class LossDeclarations {
     return RequestResult.accept(declaration.name() + " is declared lost");
   }
 
-  public void review() {
+  public void tick() {
     declarations.removeIf(declaration -> isObsolete(declaration) || isHeard(declaration));
   }
 

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.function.Supplier;
@@ -28,7 +29,6 @@ public final class Participant {
   private record Grant(Peer coordinator, Term term) {}
 
   private final ReplicaState state;
-  private final Timers timers;
   private final PeerTable peers;
   private final LeaderContact leaderContact;
   private final Messenger messenger;
@@ -39,7 +39,7 @@ public final class Participant {
   private final LogView log;
   private final Supplier<Report> createReport;
   private @Nullable Grant grant;
-  private long lastPrepareTime = Timers.LONG_AGO;
+  private final Timer prepareTimer;
 
   public Participant(
       ReplicaState state,
@@ -53,7 +53,7 @@ public final class Participant {
       LogView log,
       Supplier<Report> createReport) {
     this.state = state;
-    this.timers = timers;
+    this.prepareTimer = timers.createTimer();
     this.peers = peers;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
@@ -70,7 +70,7 @@ public final class Participant {
     return grant != null
         && grant.term().equals(state.getTerm())
         && !leaderContact.hasLeader()
-        && !timers.isDue(lastPrepareTime + timing.electionTimeout());
+        && prepareTimer.isRunning();
   }
 
   public void onPrepare(Peer coordinator, Envelope envelope, Message.Prepare prepare) {
@@ -103,7 +103,7 @@ public final class Participant {
               + "; opened generation "
               + state.getGeneration());
     }
-    lastPrepareTime = timers.now();
+    prepareTimer.start(timing.electionTimeout());
     state
         .getWrites()
         .runWhenDurable(() -> {

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.Comparator;
@@ -26,8 +27,8 @@ final class Precedence {
   private final ReplicaState state;
   private final Timers timers;
   private final Timing timing;
-  private long electableSinceTime = Timers.NEVER;
-  private long readySinceTime = Timers.NEVER;
+  private @Nullable Timer electionGraceTimer;
+  private @Nullable Timer equalGraceTimer;
 
   Precedence(ReplicaState state, Timers timers) {
     this.state = state;
@@ -36,8 +37,8 @@ final class Precedence {
   }
 
   void reset() {
-    electableSinceTime = Timers.NEVER;
-    readySinceTime = Timers.NEVER;
+    electionGraceTimer = null;
+    equalGraceTimer = null;
   }
 
   /** Returns the leader, election, coordinator or other history that this process leaves alone. */
@@ -72,11 +73,12 @@ final class Precedence {
                     .anyMatch(other ->
                         other.name().equals(seat.name())
                             && other.report().has(Report.Flag.PROVEN)));
-    electableSinceTime =
-        provenCount >= Quorum.getSize(evidence.getMembership())
-            ? Math.min(electableSinceTime, timers.now())
-            : Timers.NEVER;
-    if (electableSinceTime != Timers.NEVER && !hasGraceEnded(electableSinceTime)) {
+    if (provenCount < Quorum.getSize(evidence.getMembership())) {
+      electionGraceTimer = null;
+    } else if (electionGraceTimer == null) {
+      electionGraceTimer = startGraceTimer();
+    }
+    if (electionGraceTimer != null && electionGraceTimer.isRunning()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.IN_PROGRESS,
           List.of(),
@@ -92,12 +94,14 @@ final class Precedence {
 
   /** Notes that this process could not go on, so that the grace for its equals starts afresh. */
   void markBlocked() {
-    readySinceTime = Timers.NEVER;
+    equalGraceTimer = null;
   }
 
   /** Returns a member with an equal log that goes first, until it has had its time. */
   @Nullable RecoveryObstacle findPreferredEqual(Evidence evidence) {
-    readySinceTime = Math.min(readySinceTime, timers.now());
+    if (equalGraceTimer == null) {
+      equalGraceTimer = startGraceTimer();
+    }
     Membership membership = evidence.getMembership();
     Function<PeerTable.PeerReport, Seat> getSeat =
         other -> requireNonNull(membership.findSeat(other.name()));
@@ -118,13 +122,13 @@ final class Precedence {
                                 seat -> membership.getRank(state.getIdentity().group(), seat)))
                     .thenComparing(other -> other.peer().process().value()))
             .orElse(evidence.getOwn());
-    return first.equals(evidence.getOwn()) || hasGraceEnded(readySinceTime)
+    return first.equals(evidence.getOwn()) || !equalGraceTimer.isRunning()
         ? null
         : yieldTo(first, "has an equal log and goes first");
   }
 
-  private boolean hasGraceEnded(long startTime) {
-    return timers.isDue(startTime + GRACE_TIMEOUT_COUNT * timing.electionTimeout());
+  private Timer startGraceTimer() {
+    return timers.startTimer(GRACE_TIMEOUT_COUNT * timing.electionTimeout());
   }
 
   private static RecoveryObstacle yieldTo(PeerTable.PeerReport other, String reason) {

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.HashMap;
@@ -27,9 +28,9 @@ final class PrepareRound {
   private final Timing timing;
   private final Evidence evidence;
   private final List<PeerTable.PeerReport> participants;
-  private final long deadline;
+  private final Timer roundTimer;
   private final Map<Peer, GenerationId> newGenerations = new HashMap<>();
-  private long resendTime;
+  private final Timer resendTimer;
 
   /** Starts a round in a term above all reported, and opens the coordinator's own generation. */
   PrepareRound(
@@ -42,12 +43,13 @@ final class PrepareRound {
       long timeout) {
     this.state = state;
     this.timers = timers;
+    this.resendTimer = timers.createTimer();
     this.peers = peers;
     this.messenger = messenger;
     this.timing = timers.getTiming();
     this.evidence = evidence;
     this.participants = evidence.listParticipants();
-    this.deadline = timers.now() + timeout;
+    this.roundTimer = timers.startTimer(timeout);
     Term highestTerm =
         evidence.getAll().stream().map(other -> other.report().term()).reduce(Term.ZERO, Term::max);
     state.becomeCoordinator(highestTerm.next());
@@ -76,7 +78,7 @@ final class PrepareRound {
   }
 
   boolean hasFailed() {
-    return timers.isDue(deadline)
+    return !roundTimer.isRunning()
         || listPending().stream()
             .anyMatch(other ->
                 !other.equals(evidence.getOwn())
@@ -88,7 +90,7 @@ final class PrepareRound {
     if (term.equals(state.getTerm())
         && !evidence.isSuperseded(new PeerTable.PeerReport(peer, report))) {
       newGenerations.put(peer, report.generation());
-      timers.requestReview();
+      timers.requestTick();
     }
   }
 
@@ -96,9 +98,8 @@ final class PrepareRound {
    * Sends Prepare, again at intervals: a repeat also shows a participant that the round goes on.
    */
   void sendPrepares() {
-    if (newGenerations.containsKey(state.getSelf()) && timers.isDue(resendTime)) {
-      resendTime = timers.now() + timing.heartbeatInterval();
-      timers.scheduleReview(resendTime);
+    if (newGenerations.containsKey(state.getSelf()) && !resendTimer.isRunning()) {
+      resendTimer.start(timing.heartbeatInterval());
       for (PeerTable.PeerReport other : participants) {
         if (!other.equals(evidence.getOwn())) {
           messenger.send(

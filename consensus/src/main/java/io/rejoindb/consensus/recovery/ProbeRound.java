@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -20,19 +21,20 @@ final class ProbeRound {
   private final Announcer announcer;
   private final long probeNumber;
   private final long watermarkTimeout;
-  private final long deadline;
-  private long resendTime;
+  private final Timer roundTimer;
+  private final Timer resendTimer;
   private boolean hasWatermarks;
 
   ProbeRound(Timers timers, PeerTable peers, Announcer announcer, long minTimeout) {
     this.timers = timers;
+    this.resendTimer = timers.createTimer();
     this.peers = peers;
     this.timing = timers.getTiming();
     this.announcer = announcer;
     this.probeNumber = announcer.drawProbeNumber();
     this.watermarkTimeout = WATERMARK_TIMEOUT_COUNT * timing.electionTimeout();
-    this.deadline =
-        timers.now() + Math.max(minTimeout, watermarkTimeout + timing.electionTimeout());
+    this.roundTimer =
+        timers.startTimer(Math.max(minTimeout, watermarkTimeout + timing.electionTimeout()));
   }
 
   void fetchWatermarks(OutsideWatermarks source, Consumer<Watermark> onWatermark) {
@@ -41,7 +43,7 @@ final class ProbeRound {
         watermarks -> {
           watermarks.forEach(onWatermark);
           hasWatermarks = true;
-          timers.requestReview();
+          timers.requestTick();
         });
   }
 
@@ -53,12 +55,12 @@ final class ProbeRound {
   }
 
   boolean hasTimedOut() {
-    return timers.isDue(deadline);
+    return !roundTimer.isRunning();
   }
 
   void sendProbesIfDue() {
-    if (timers.isDue(resendTime)) {
-      resendTime = timers.now() + timing.heartbeatInterval();
+    if (!resendTimer.isRunning()) {
+      resendTimer.start(timing.heartbeatInterval());
       announcer.sendProbes(probeNumber);
     }
   }

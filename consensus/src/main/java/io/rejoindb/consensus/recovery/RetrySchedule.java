@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 
 /** The timeout of a coordinator's round and the backoff after it. Both double with each failure. */
@@ -9,16 +10,17 @@ final class RetrySchedule {
 
   private final Timers timers;
   private final Timing timing;
-  private long retryTime = Timers.LONG_AGO;
+  private final Timer retryTimer;
   private int failureCount;
 
   RetrySchedule(Timers timers) {
     this.timers = timers;
+    this.retryTimer = timers.createTimer();
     this.timing = timers.getTiming();
   }
 
   boolean isRoundDue() {
-    return timers.isDue(retryTime);
+    return !retryTimer.isRunning();
   }
 
   long getRoundTimeout() {
@@ -26,7 +28,7 @@ final class RetrySchedule {
   }
 
   void recordFailure() {
-    postponeRetry(timers.drawBackoff(getMinimumBackoff()));
+    retryTimer.extend(timers.drawBackoff(getMinimumBackoff()));
     failureCount++;
   }
 
@@ -40,7 +42,7 @@ final class RetrySchedule {
    */
   void staggerRetry() {
     if (failureCount > 0) {
-      postponeRetry(timers.drawBackoff(getMinimumBackoff()) - getMinimumBackoff());
+      retryTimer.extend(timers.drawBackoff(getMinimumBackoff()) - getMinimumBackoff());
     }
   }
 
@@ -50,10 +52,5 @@ final class RetrySchedule {
 
   private long scaleByFailures(long duration) {
     return duration << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
-  }
-
-  private void postponeRetry(long delay) {
-    retryTime = Math.max(retryTime, timers.now() + delay);
-    timers.scheduleReview(retryTime);
   }
 }

@@ -1,13 +1,13 @@
 package io.rejoindb.consensus.rejoin;
 
 import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.model.Tenure;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -22,7 +22,7 @@ public final class AdmissionState {
   private final LogView log;
   private @Nullable LogPosition admittedAt;
   private @Nullable GenerationId admittedGeneration;
-  private LogIndex reviewedIndex = LogIndex.ZERO;
+  private LogIndex processedIndex = LogIndex.ZERO;
   private boolean wasProven;
 
   public AdmissionState(ReplicaState state, EventEmitter events, LogView log) {
@@ -31,10 +31,10 @@ public final class AdmissionState {
     this.log = log;
   }
 
-  public @Nullable Tenure findTenure() {
+  public @Nullable AdmissionRecord findRecord() {
     return admittedAt == null
         ? null
-        : new Tenure(
+        : new AdmissionRecord(
             admittedAt,
             state.getCurrent().generations().stream().filter(state::hasOpened).toList());
   }
@@ -50,7 +50,7 @@ public final class AdmissionState {
   }
 
   public boolean isSupersededBy(MembershipEntry entry) {
-    return entry.supersedes(state.getName(), findTenure());
+    return entry.supersedes(state.getName(), findRecord());
   }
 
   /** Returns whether the volume matches the latest membership in its own log. */
@@ -63,14 +63,14 @@ public final class AdmissionState {
     return seat != null && seat.isMatchedBy(state.getCurrent().generations());
   }
 
-  /** Takes in the memberships that have become committed and durable since the last review. */
-  public void review() {
+  /** Takes in the memberships that have become committed and durable since the last tick. */
+  public void tick() {
     MembershipEntry durable = log.findDurableMembership();
     if (durable != null && state.ownsVolume()) {
       LogIndex settledIndex = log.getCommitIndex().min(durable.index());
       for (MembershipEntry entry : log.getMemberships()) {
-        if (entry.index().isAfter(reviewedIndex) && settledIndex.isAtLeast(entry.index())) {
-          reviewedIndex = entry.index();
+        if (entry.index().isAfter(processedIndex) && settledIndex.isAtLeast(entry.index())) {
+          processedIndex = entry.index();
           onCommitted(entry);
         }
       }

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -38,7 +39,7 @@ public final class Announcer {
   private final AdmissionState admissionState;
   private final Consumer<Set<Report.Flag>> addRoleFlags;
   private @Nullable Report lastReport;
-  private long lastBroadcastTime = Timers.LONG_AGO;
+  private final Timer broadcastTimer;
   private @Nullable VolumeOffer offer;
   private long sequence;
   private long probeNumber;
@@ -56,6 +57,7 @@ public final class Announcer {
       Consumer<Set<Report.Flag>> addRoleFlags) {
     this.state = state;
     this.timers = timers;
+    this.broadcastTimer = timers.createTimer();
     this.peers = peers;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
@@ -70,7 +72,7 @@ public final class Announcer {
 
   public void setOffer(@Nullable VolumeOffer newOffer) {
     offer = newOffer;
-    timers.requestReview();
+    timers.requestTick();
   }
 
   /** Creates a report. Its generations, history and plan are durable. */
@@ -98,7 +100,7 @@ public final class Announcer {
         durable.generations(),
         state.getTerm(),
         log.getLastPosition(),
-        admissionState.findTenure(),
+        admissionState.findRecord(),
         plan == null ? null : plan.historyId(),
         leader == null ? null : leader.name(),
         declarations.getAll(),
@@ -127,12 +129,12 @@ public final class Announcer {
     }
   }
 
-  public void review() {
+  public void tick() {
     Report report = createReport();
     long interval = timing.electionTimeout() * (report.leader() == null ? 1 : 3);
-    if (hasChanged(report) || timers.isDue(lastBroadcastTime + interval)) {
+    if (hasChanged(report) || !broadcastTimer.isRunning()) {
       lastReport = report;
-      lastBroadcastTime = timers.now();
+      broadcastTimer.start(interval);
       messenger.broadcast(new Message.Announcement(++sequence, 0, report));
     }
   }

@@ -24,7 +24,7 @@ public final class Fencing {
   private final EventEmitter events;
   private final LogView log;
   private final AdmissionState admissionState;
-  private LogIndex shownIndex = LogIndex.ZERO;
+  private LogIndex sentIndex = LogIndex.ZERO;
 
   public Fencing(
       ReplicaState state,
@@ -62,7 +62,7 @@ public final class Fencing {
     } else if (peerHistory.isUnrelatedTo(history)) {
       if (report.has(Report.Flag.LEADING)
           && report.has(Report.Flag.PROVEN)
-          && admissionState.findTenure() == null) {
+          && admissionState.findRecord() == null) {
         events.stopCore(
             StopReason.VOLUME_REFUSED,
             "the volume holds history "
@@ -73,7 +73,7 @@ public final class Fencing {
                 + peerHistory.id());
       }
     } else {
-      showSupersession(peer, report);
+      sendSupersession(peer, report);
     }
   }
 
@@ -89,15 +89,15 @@ public final class Fencing {
   }
 
   /** Shows a newly committed membership to the zombies that it supersedes. */
-  public void review() {
+  public void tick() {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null && committed.index().isAfter(shownIndex) && state.ownsVolume()) {
-      shownIndex = committed.index();
-      peers.listRecentReports().forEach(other -> showSupersession(other.peer(), other.report()));
+    if (committed != null && committed.index().isAfter(sentIndex) && state.ownsVolume()) {
+      sentIndex = committed.index();
+      peers.listRecentReports().forEach(other -> sendSupersession(other.peer(), other.report()));
     }
   }
 
-  private void showSupersession(Peer peer, Report report) {
+  private void sendSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
     if (committed != null && committed.supersedes(peer.name(), report.tenure())) {
       messenger.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));

@@ -42,7 +42,7 @@ public final class CommitThrottle {
   private LogIndex minMatchIndex = LogIndex.ZERO;
 
   /** When the next range commits at the latest. */
-  private long commitDeadline = Timers.LONG_AGO;
+  private long commitDeadline = Timers.MIN_TIME;
 
   public CommitThrottle(Timers timers, ProgressTable followers) {
     this.timers = timers;
@@ -63,8 +63,8 @@ public final class CommitThrottle {
   public LogIndex releaseEntries(LogIndex agreedIndex) {
     while (!uncommittedRanges.isEmpty()
         && agreedIndex.isAtLeast(uncommittedRanges.getFirst().lastIndex())) {
-      if (followers.getAll().stream().anyMatch(this::needsDelay)
-          && !timers.isPassDue(commitDeadline)) {
+      if (followers.getAll().stream().anyMatch(this::needsDelay) && !timers.isDue(commitDeadline)) {
+        timers.schedulePass(commitDeadline);
         return uncommittedRanges.getFirst().lastIndex().previous();
       }
       recordCommit(uncommittedRanges.removeFirst());

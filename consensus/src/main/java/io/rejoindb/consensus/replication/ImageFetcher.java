@@ -16,6 +16,7 @@ import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,8 @@ public final class ImageFetcher {
   private final LogApplier applier;
   private @Nullable Peer source;
   private @Nullable Peer failedSource;
-  private long retryTime = Timers.LONG_AGO;
-  private long offerDeadline = Timers.NEVER;
+  private final Timer retryTimer;
+  private @Nullable Timer offerTimer;
   private int shortageCount;
   private boolean discardingStore;
 
@@ -55,6 +56,7 @@ public final class ImageFetcher {
       LogApplier applier) {
     this.state = state;
     this.timers = timers;
+    this.retryTimer = timers.createTimer();
     this.leaderContact = leaderContact;
     this.events = events;
     this.storage = storage;
@@ -78,13 +80,15 @@ public final class ImageFetcher {
   }
 
   /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
-  public void review() {
+  public void tick() {
     Peer leader = leaderContact.findLeader();
     if (log.hasStore() || leader == null || isBusy()) {
-      offerDeadline = Timers.NEVER;
-    } else if (offerDeadline == Timers.NEVER) {
-      offerDeadline = Math.max(timers.now(), retryTime) + timing.electionTimeout();
-    } else if (timers.isDue(offerDeadline)) {
+      offerTimer = null;
+    } else if (offerTimer == null) {
+      offerTimer =
+          timers.startTimer(
+              Math.max(0, retryTimer.getDeadline() - timers.now()) + timing.electionTimeout());
+    } else if (!offerTimer.isRunning()) {
       fetchImage(leader, snapshotNeedsLog);
     }
   }
@@ -95,11 +99,11 @@ public final class ImageFetcher {
   }
 
   private void fetchImage(Peer peer, boolean includeLog) {
-    if (isBusy() || !timers.isDue(retryTime)) {
+    if (isBusy() || retryTimer.isRunning()) {
       return;
     }
     source = peer;
-    offerDeadline = Timers.NEVER;
+    offerTimer = null;
     events.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());
@@ -115,7 +119,7 @@ public final class ImageFetcher {
 
   private void onFetched(Peer peer, FetchResult result, boolean includeLog) {
     source = null;
-    timers.requestReview();
+    timers.requestTick();
     switch (result) {
       case StagedImage image when isInstallable(image, includeLog) ->
           installImage(peer, image.log(), includeLog);
@@ -123,7 +127,7 @@ public final class ImageFetcher {
       default -> {
         snapshotNeedsLog |= result instanceof StagedImage && !log.hasStore();
         failedSource = peer;
-        retryTime = timers.now() + timers.drawBackoff(timing.heartbeatInterval());
+        retryTimer.start(timers.drawBackoff(timing.heartbeatInterval()));
         storage.discardImage();
       }
     }
@@ -145,7 +149,7 @@ public final class ImageFetcher {
     } else {
       // Each attempt makes the source flush its store for a checkpoint.
       int exponent = Math.min(shortageCount++, MAX_SHORTAGE_BACKOFF_EXPONENT);
-      retryTime = timers.now() + (timing.electionTimeout() << exponent);
+      retryTimer.start(timing.electionTimeout() << exponent);
     }
   }
 

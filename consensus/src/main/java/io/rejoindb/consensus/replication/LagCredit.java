@@ -21,7 +21,7 @@ final class LagCredit {
   private final long maxLagByteCount;
   private long balance;
   private long sampleByteCount;
-  private long sampleStartTime = Timers.LONG_AGO;
+  private long sampleStartTime = Timers.MIN_TIME;
   private boolean lastSampleMetMinRate;
 
   LagCredit(Timers timers, Timing timing) {

@@ -51,7 +51,7 @@ public final class Progress {
   private boolean reading;
   private boolean messageDue = true;
   private LogIndex catchUpTarget = LogIndex.ZERO;
-  private long catchUpStartTime = Timers.LONG_AGO;
+  private long catchUpStartTime = Timers.MIN_TIME;
   private boolean caughtUp;
 
   Progress(Timers timers, Peer peer, Report report, LogIndex lastIndex) {

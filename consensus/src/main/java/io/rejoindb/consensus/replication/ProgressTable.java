@@ -50,12 +50,12 @@ public final class ProgressTable {
    * That is usual after an election, and saves the two round trips of a probe.
    */
   public void startTerm() {
-    review();
+    tick();
     progresses.forEach(progress -> progress.startStreamingAt(log.getLastIndex()));
   }
 
   /** Starts and stops following the connected processes according to their reports. */
-  public void review() {
+  public void tick() {
     progresses.removeIf(
         progress -> !isEligible(progress.getPeer(), peers.findReport(progress.getPeer())));
     for (Peer peer : peers.getConnectedPeers()) {

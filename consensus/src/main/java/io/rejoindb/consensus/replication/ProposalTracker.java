@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,16 +23,15 @@ public final class ProposalTracker {
       @Nullable History history, LogPosition position, ProposalCallback callback) {}
 
   private final ReplicaState state;
-  private final Timers timers;
   private final Timing timing;
   private final ReplicatedLog log;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private Term endedTerm = Term.ZERO;
-  private long outcomeDeadline = Timers.NEVER;
+  private final Timer outcomeTimer;
 
   public ProposalTracker(ReplicaState state, Timers timers, ReplicatedLog log) {
     this.state = state;
-    this.timers = timers;
+    this.outcomeTimer = timers.createTimer();
     this.timing = timers.getTiming();
     this.log = log;
   }
@@ -42,7 +42,7 @@ public final class ProposalTracker {
 
   public void onLeadershipEnded(Term term) {
     endedTerm = term;
-    outcomeDeadline = timers.now() + OUTCOME_TIMEOUT * timing.electionTimeout();
+    outcomeTimer.start(OUTCOME_TIMEOUT * timing.electionTimeout());
   }
 
   public void flush() {
@@ -56,7 +56,7 @@ public final class ProposalTracker {
       } else if (log.getCommitPosition().term().isAfter(position.term())) {
         proposals.removeFirst().callback().onNotApplied();
       } else if (state.isStopped()
-          || (!position.term().isAfter(endedTerm) && timers.isDue(outcomeDeadline))) {
+          || (!position.term().isAfter(endedTerm) && !outcomeTimer.isRunning())) {
         proposals.removeFirst().callback().onOutcomeUnknown();
       } else {
         return;

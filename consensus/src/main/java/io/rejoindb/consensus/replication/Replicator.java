@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,7 +49,7 @@ public final class Replicator {
   /** The source that was first offered to each member that still needs a snapshot. */
   private final Map<MemberName, MemberName> snapshotSources = new HashMap<>();
 
-  private long nextHeartbeatTime;
+  private final Timer heartbeatTimer;
   private @Nullable LogIndex retainedIndex;
 
   public Replicator(
@@ -62,6 +63,7 @@ public final class Replicator {
       LocalClock clock) {
     this.state = state;
     this.timers = timers;
+    this.heartbeatTimer = timers.createTimer();
     this.messenger = messenger;
     this.storage = storage;
     this.random = random;
@@ -123,11 +125,10 @@ public final class Replicator {
         : sources.get(random.nextInt(sources.size())).getPeer();
   }
 
-  public void review() {
-    if (timers.isDue(nextHeartbeatTime)) {
+  public void tick() {
+    if (!heartbeatTimer.isRunning()) {
       long interval = timing.heartbeatInterval();
-      nextHeartbeatTime = timers.now() + interval;
-      timers.scheduleReview(nextHeartbeatTime);
+      heartbeatTimer.start(interval);
       for (Progress progress : followers.getAll()) {
         if (progress.isWitness() || timers.now() - progress.getLastResponseTime() >= interval / 2) {
           progress.requestMessage();

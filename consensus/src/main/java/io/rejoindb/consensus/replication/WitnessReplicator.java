@@ -52,7 +52,7 @@ public final class WitnessReplicator {
     majorityLatency.recordProgress(log.getLastIndex().value(), heldIndex.value(), timers.now());
     boolean urgent =
         heldIndex.isAfter(log.getCommitIndex().max(promptlySentIndex))
-            && isCommitOverdue(membership, heldIndex);
+            && checkCommitDeadline(membership, heldIndex);
     if (urgent) {
       promptlySentIndex = heldIndex;
     }
@@ -63,7 +63,8 @@ public final class WitnessReplicator {
     }
   }
 
-  private boolean isCommitOverdue(Membership membership, LogIndex heldIndex) {
+  /** Returns whether the commit of {@code heldIndex} is overdue, or schedules a pass for then. */
+  private boolean checkCommitDeadline(Membership membership, LogIndex heldIndex) {
     if (log.getCommitIndex().isAtLeast(awaitedIndex)) {
       awaitedIndex = heldIndex;
       awaitedSinceTime = timers.now();
@@ -72,13 +73,18 @@ public final class WitnessReplicator {
     long hedgeDelay = Math.max(timing.hedgeDelay(), majorityLatency.getLatency());
     // The data voters cannot commit it soon if too few have even the last entry that needed a
     // witness.
-    return !Quorum.isReached(
-            membership,
-            seat ->
-                !seat.isWitness()
-                    && followers.isResponsive(seat)
-                    && followers.getMatchValue(seat) >= promptlySentIndex.value())
-        || timers.isPassDue(awaitedSinceTime + hedgeDelay);
+    boolean overdue =
+        !Quorum.isReached(
+                membership,
+                seat ->
+                    !seat.isWitness()
+                        && followers.isResponsive(seat)
+                        && followers.getMatchValue(seat) >= promptlySentIndex.value())
+            || timers.isDue(awaitedSinceTime + hedgeDelay);
+    if (!overdue) {
+      timers.schedulePass(awaitedSinceTime + hedgeDelay);
+    }
+    return overdue;
   }
 
   private void sendUpdate(Progress witness, LogPosition held) {

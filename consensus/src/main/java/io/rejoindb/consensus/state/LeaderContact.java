@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderContact {
   private final Peer self;
   private final Timers timers;
+  private final Timer silenceTimer;
   private final SilenceTimeout timeout;
   private @Nullable Peer leader;
-  private long lastContactTime = Timers.LONG_AGO;
+  private long lastContactTime = Timers.MIN_TIME;
   private long lossTime;
 
   /** The last leader that timed out, until it is heard again. */
@@ -20,17 +21,19 @@ public final class LeaderContact {
   public LeaderContact(Peer self, Timers timers, SilenceTimeout timeout) {
     this.self = self;
     this.timers = timers;
+    this.silenceTimer = timers.createTimer();
     this.timeout = timeout;
   }
 
   public void recordContact(Peer currentLeader) {
     if (!currentLeader.equals(leader)) {
       leader = currentLeader;
-      timers.requestReview();
+      timers.requestTick();
     } else {
       timeout.recordSilence(timers.now() - lastContactTime);
     }
     lastContactTime = timers.now();
+    silenceTimer.start(timeout.getNanos());
   }
 
   /** Notices that a leader which timed out was only slow. */
@@ -46,13 +49,13 @@ public final class LeaderContact {
     if (leader != null) {
       leader = null;
       lossTime = timers.now();
-      timers.requestReview();
+      timers.requestTick();
     }
   }
 
   /** Returns the leader, or null if none was heard within the {@link SilenceTimeout}. */
   public @Nullable Peer findLeader() {
-    if (leader != null && !isSelfLeading() && timers.isDue(lastContactTime + timeout.getNanos())) {
+    if (leader != null && !isSelfLeading() && !silenceTimer.isRunning()) {
       suspect = leader;
       suspectContactTime = lastContactTime;
       clearLeader();

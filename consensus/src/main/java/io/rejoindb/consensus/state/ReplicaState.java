@@ -202,7 +202,7 @@ public final class ReplicaState {
 
   public void markLeaving() {
     leaving = true;
-    timers.requestReview();
+    timers.requestTick();
   }
 
   public void setStorageStalled(boolean stalled) {
@@ -248,7 +248,7 @@ public final class ReplicaState {
     if (!isStopped()) {
       role = nextRole;
       roleListeners.forEach(listener -> listener.accept(reason));
-      timers.requestReview();
+      timers.requestTick();
     }
   }
 
@@ -265,6 +265,6 @@ public final class ReplicaState {
 
   private void markDurable(DurableState saved) {
     durable = saved;
-    timers.requestReview();
+    timers.requestTick();
   }
 }

@@ -15,7 +15,7 @@ public final class SilenceTimeout {
   private final Timers timers;
   private final Timing timing;
   private long extendedTimeout;
-  private long extensionEndTime = Timers.LONG_AGO;
+  private long extensionEndTime = Timers.MIN_TIME;
 
   public SilenceTimeout(Timers timers, Timing timing) {
     this.timers = timers;

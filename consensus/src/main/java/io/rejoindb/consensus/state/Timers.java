@@ -1,21 +1,22 @@
 package io.rejoindb.consensus.state;
 
 import io.rejoindb.consensus.model.Timing;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
  * The core's time, and when it next has work.
  *
  * <p>Every pass moves data. Decisions that are not on the request path (elections, membership,
- * recovery) are made in a <em>review</em>, which runs when an event requests it or a deadline
- * passes.
+ * recovery) are made in a <em>tick</em>, which runs when an event requests it or a deadline passes.
  *
  * <p>While the process keeps stalling, it is <em>starved</em>, and the core's time runs slower.
  * Otherwise its attempts would time out and be repeated, which takes the CPU that they lack.
  */
 public final class Timers {
   /** A time from which every timeout has expired. */
-  public static final long LONG_AGO = Long.MIN_VALUE / 4;
+  public static final long MIN_TIME = Long.MIN_VALUE / 4;
 
   public static final long NEVER = Long.MAX_VALUE / 4;
 
@@ -28,19 +29,20 @@ public final class Timers {
   private final Timing timing;
   private final RandomGenerator random;
   private final long stallThreshold;
-  private final long maxReviewInterval;
+  private final long maxTickInterval;
+  private final List<Timer> runningTimers = new ArrayList<>();
   private long hostTime;
   private long now;
   private long lastStallHostTime;
   private int stallCount;
-  private long reviewDeadline;
+  private long tickDeadline;
   private long passDeadline = NEVER;
 
   public Timers(Timing timing, RandomGenerator random, long hostTime) {
     this.timing = timing;
     this.random = random;
     this.stallThreshold = timing.electionTimeout();
-    this.maxReviewInterval = timing.electionTimeout() / 3;
+    this.maxTickInterval = timing.electionTimeout() / 3;
     this.hostTime = hostTime;
   }
 
@@ -84,52 +86,57 @@ public final class Timers {
     return now;
   }
 
-  /** Returns whether {@code deadline} has passed. If not, schedules a review for it. */
+  /** Returns whether {@code deadline} has passed. Only a {@link Timer} causes a tick at one. */
   public boolean isDue(long deadline) {
-    if (now >= deadline) {
-      return true;
+    return now >= deadline;
+  }
+
+  public Timer createTimer() {
+    return new Timer(this);
+  }
+
+  public Timer startTimer(long duration) {
+    Timer timer = createTimer();
+    timer.start(duration);
+    return timer;
+  }
+
+  void registerTimer(Timer timer) {
+    if (!runningTimers.contains(timer)) {
+      runningTimers.add(timer);
     }
-    scheduleReview(deadline);
-    return false;
+    scheduleTick(timer.getDeadline());
   }
 
-  public void scheduleReview(long deadline) {
-    reviewDeadline = Math.min(reviewDeadline, deadline);
+  private void scheduleTick(long deadline) {
+    tickDeadline = Math.min(tickDeadline, deadline);
   }
 
-  public void requestReview() {
-    scheduleReview(now);
+  public void requestTick() {
+    scheduleTick(now);
   }
 
-  /** Like {@link #isDue} for the request path: schedules only a pass, and only the next one. */
-  public boolean isPassDue(long deadline) {
-    if (now >= deadline) {
-      return true;
-    }
-    schedulePass(deadline);
-    return false;
-  }
-
-  /** Has the next pass run by {@code deadline}. */
+  /** Has the next pass run by {@code deadline}. It costs no tick, so it suits the request path. */
   public void schedulePass(long deadline) {
     passDeadline = Math.min(passDeadline, deadline);
   }
 
-  public boolean isReviewDue() {
-    return now >= reviewDeadline;
+  public boolean isTickDue() {
+    return now >= tickDeadline;
   }
 
-  /** Forgets all deadlines. The review that follows schedules those that still apply. */
-  public void beginReview() {
-    reviewDeadline = now + maxReviewInterval;
+  public void beginTick() {
+    tickDeadline = now + maxTickInterval;
+    runningTimers.removeIf(timer -> !timer.isRunning());
+    runningTimers.forEach(timer -> scheduleTick(timer.getDeadline()));
   }
 
   /** Ends a pass, and returns the host time of the next one. */
   public long takeHostDeadline() {
-    long deadline = Math.min(reviewDeadline, passDeadline);
+    long deadline = Math.min(tickDeadline, passDeadline);
     passDeadline = NEVER;
     // A longer sleep would look like a stall.
     return hostTime
-        + Math.clamp(deadline - now, 0, maxReviewInterval / getSlowdown()) * getSlowdown();
+        + Math.clamp(deadline - now, 0, maxTickInterval / getSlowdown()) * getSlowdown();
   }
 }

@@ -51,6 +51,7 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     LOG_COPY_INSTALLED,
     DECLARED_LOST,
     FORCED_RECOVERY,
+    /** A stall barrier has begun. The name is part of the event log format. */
     CHECK_IN_STARTED,
     STORAGE_STALLED,
     STORAGE_RESUMED

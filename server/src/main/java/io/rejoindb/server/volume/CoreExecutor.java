@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 public interface CoreExecutor extends Executor {
   /**
    * Like {@link #execute}, but need not wake the core's thread. {@code callback} may then wait for
-   * the core's next event or review, which is at most a third of an election timeout away.
+   * the core's next event or tick, which is at most a third of an election timeout away.
    */
   default void executeLazily(Runnable callback) {
     execute(callback);

@@ -14,7 +14,7 @@ public enum FaultKind {
   /** A member stays down for several absence timeouts. */
   LONG_OUTAGE(3),
   PAUSE(3),
-  /** A pause that the process's clock does not show, so there is no check-in after it. */
+  /** A pause that the process's clock does not show, so there is no barrier after it. */
   SUSPEND(2),
   CLOCK_JUMP(1),
   ADDRESS_CHANGE(2),

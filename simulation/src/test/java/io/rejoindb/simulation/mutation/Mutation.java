@@ -194,8 +194,9 @@ enum Mutation {
           "consensus.reads.ReadRounds",
           "Quorum.findAgreedValue(",
           "Quorum.findDataMajorityValue(")),
-  NO_CHECK_IN_AFTER_STALL(
-      Scenario.WAKE_THREE_ZOMBIES, new Patch("consensus.member.Member", "checkIn.begin();", "")),
+  NO_BARRIER_AFTER_STALL(
+      Scenario.WAKE_THREE_ZOMBIES,
+      new Patch("consensus.member.Member", "stallBarrier.begin();", "")),
   /** Two conditions each imply a quorum of reports, so both have to go. */
   WITNESS_RECOVERY_HEARS_TOO_FEW(
       Scenario.RECOVER_ON_BOTH_SIDES,

@@ -94,8 +94,8 @@ class MutationTest {
         List.of(
             new Patch(
                 "consensus.replication.ProposalTracker",
-                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onOutcomeUnknown();",
-                "isDue(outcomeDeadline))) { proposals.removeFirst().callback().onNotApplied();")),
+                "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onOutcomeUnknown();",
+                "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onNotApplied();")),
         "NotAppliedWritesNeverCommit");
   }
 

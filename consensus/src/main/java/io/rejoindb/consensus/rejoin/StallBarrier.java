@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.List;
  * After a stall, holds back all work until the peers have been asked, so that zombies that wake
  * together learn of their supersession before they act as a quorum. It only ever delays.
  */
-public final class CheckIn {
+public final class StallBarrier {
   private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
 
   private final ReplicaState state;
@@ -28,10 +29,10 @@ public final class CheckIn {
   private final List<Runnable> deferredMessages = new ArrayList<>();
   private boolean active;
   private long probeNumber;
-  private long deadline;
-  private long nextProbeTime;
+  private final Timer barrierTimer;
+  private final Timer probeTimer;
 
-  public CheckIn(
+  public StallBarrier(
       ReplicaState state,
       Timers timers,
       PeerTable peers,
@@ -40,6 +41,8 @@ public final class CheckIn {
       Announcer announcer) {
     this.state = state;
     this.timers = timers;
+    this.probeTimer = timers.createTimer();
+    this.barrierTimer = timers.createTimer();
     this.peers = peers;
     this.events = events;
     this.timing = timers.getTiming();
@@ -54,32 +57,31 @@ public final class CheckIn {
   public void begin() {
     active = true;
     probeNumber = announcer.drawProbeNumber();
-    deadline = timers.now() + timing.electionTimeout();
-    nextProbeTime = timers.now();
-    timers.requestReview();
+    barrierTimer.start(timing.electionTimeout());
+    probeTimer.cancel();
+    timers.requestTick();
     events.emitEvent(
         ReplicaEvent.Kind.CHECK_IN_STARTED,
         "the process was stalled for longer than the election timeout");
   }
 
-  /** Handles a message after the check-in. Beyond the bound it is dropped, and will be resent. */
+  /** Handles a message after the barrier. Beyond the bound it is dropped, and will be resent. */
   public void deferMessage(Runnable handler) {
     if (deferredMessages.size() < MAX_DEFERRED_MESSAGE_COUNT) {
       deferredMessages.add(handler);
     }
   }
 
-  public void review() {
+  public void tick() {
     if (!active) {
       return;
     }
-    if (timers.isDue(deadline) || haveAllAnswered()) {
+    if (!barrierTimer.isRunning() || haveAllAnswered()) {
       active = false;
       deferredMessages.forEach(Runnable::run);
       deferredMessages.clear();
-    } else if (timers.isDue(nextProbeTime)) {
-      nextProbeTime = timers.now() + timing.heartbeatInterval();
-      timers.scheduleReview(nextProbeTime);
+    } else if (!probeTimer.isRunning()) {
+      probeTimer.start(timing.heartbeatInterval());
       // The report goes first, so that a peer sends any supersession before its answer.
       peers.getConnectedPeers().forEach(peer -> announcer.announceTo(peer, 0));
       announcer.sendProbes(probeNumber);

@@ -9,8 +9,8 @@ import java.util.List;
  * @param openedGenerations the listed generations that this process opened. The others do not
  *     identify it: a clone also lists the generation of the process that it was copied from.
  */
-public record Tenure(LogPosition admittedAt, List<GenerationId> openedGenerations) {
-  public Tenure {
+public record AdmissionRecord(LogPosition admittedAt, List<GenerationId> openedGenerations) {
+  public AdmissionRecord {
     openedGenerations = List.copyOf(openedGenerations);
   }
 }
