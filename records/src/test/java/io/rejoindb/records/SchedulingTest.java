@@ -57,11 +57,11 @@ class SchedulingTest {
       replica.runUntilIdle();
     }
     SteppedConnection overdue = replica.start("INCR a", "INCR a");
-    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY.minusMillis(1));
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY.minusMillis(50));
     connection.send("SET b 1");
     replica.runUntilIdle();
     assertThat(overdue.getReplies()).isEmpty();
-    replica.advanceTime(Duration.ofMillis(1));
+    replica.advanceTime(Duration.ofMillis(50));
     assertThat(overdue.getReplies())
         .hasSize(2)
         .allMatch(reply -> reply.startsWith("NOTAPPLIED overload"));
@@ -85,6 +85,20 @@ class SchedulingTest {
     assertThat(staged.getReplies()).containsExactly("OK");
     assertThat(small.getReplies()).containsExactly("OK");
     assertThat(replica.call("SET b " + value)).isEqualTo("OK");
+  }
+
+  @Test
+  void refusesAnOverdueBatchBehindAStartedRequest() {
+    replica.isCommitHeld = true;
+    SteppedConnection connection =
+        replica.start("SET a " + "x".repeat(1 << 20), "INCR b").send("INCR b");
+    replica.runUntilIdle();
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+    replica.releaseAll();
+    assertThat(connection.getReplies())
+        .map(reply -> reply.split(" ", 2)[0])
+        .containsExactly("OK", "1", "NOTAPPLIED");
+    assertThat(replica.call("GET b")).isEqualTo("1");
   }
 
   @Test

@@ -23,7 +23,7 @@ final class ExpirySweeper {
   }
 
   boolean isSweeping() {
-    return !queue.requests.isEmpty() || queue.unappliedWorkBytes > 0;
+    return !queue.isEmpty() || queue.unappliedWorkBytes > 0;
   }
 
   /** Returns the time until {@link #startSweepIfDue} has something to do, unless it is sweeping. */
@@ -37,13 +37,16 @@ final class ExpirySweeper {
       // The time is fixed, so that the search needs the same rows after a fetch.
       long clockMillis = keyspace.getLoggedClockMillis();
       scheduler.addRequests(
-          queue, List.of(Request.createLoopTask(() -> addLookups(clockMillis))), nowNanos);
+          queue,
+          List.of(Request.createLoopTask(() -> addLookups(clockMillis, nowNanos))),
+          nowNanos);
     }
   }
 
-  private void addLookups(long clockMillis) {
-    for (byte[] key : keyspace.findExpiredKeys(clockMillis)) {
-      queue.requests.add(Request.createLookup(key));
+  private void addLookups(long clockMillis, long nowNanos) {
+    List<byte[]> keys = keyspace.findExpiredKeys(clockMillis);
+    if (!keys.isEmpty()) {
+      queue.addBatch(keys.stream().map(Request::createLookup).toList(), nowNanos);
     }
   }
 }

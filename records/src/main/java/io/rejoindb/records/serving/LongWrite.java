@@ -34,7 +34,7 @@ final class LongWrite {
 
   LongWrite(WriteQueue queue) {
     this.queue = queue;
-    request = queue.requests.element();
+    request = queue.getFirstRequest();
     slots = request.listSlots();
   }
 

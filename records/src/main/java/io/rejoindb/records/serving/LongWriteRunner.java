@@ -51,10 +51,10 @@ final class LongWriteRunner {
 
   /** Makes {@code queue} wait if another has locked its slot, and returns whether it did. */
   boolean suspendIfLocked(WriteQueue queue) {
-    if (admittedWrites.isEmpty() || queue.requests.element().isLoopTask()) {
+    if (admittedWrites.isEmpty() || queue.getFirstRequest().isLoopTask()) {
       return false;
     }
-    int slot = queue.requests.element().getSlot();
+    int slot = queue.getFirstRequest().getSlot();
     for (LongWrite write : admittedWrites.values()) {
       if (write.holdsLock() && (slot == Request.NO_SLOT || write.slots.get(slot))) {
         // A finished attempt never waits, so two holders of locks cannot wait for each other.
@@ -105,7 +105,7 @@ final class LongWriteRunner {
         return false;
       }
     }
-    queue.requests.element().refuseExecution(CONFLICT_ERROR);
+    queue.getFirstRequest().refuseExecution(CONFLICT_ERROR);
     return true;
   }
 

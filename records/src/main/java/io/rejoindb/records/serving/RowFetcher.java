@@ -45,8 +45,8 @@ final class RowFetcher {
     final long appliedEntryCount;
     int runningTaskCount;
 
-    /** The queue's {@link WriteQueue#removedCount} after the last request of the dry run. */
-    long endRemovedCount;
+    /** The queue's {@link WriteQueue#executedCount} after the last request of the dry run. */
+    long endExecutedCount;
 
     Fetch(long appliedEntryCount) {
       this.appliedEntryCount = appliedEntryCount;
@@ -93,7 +93,7 @@ final class RowFetcher {
   /** Drops the rows of {@code queue} once the requests that they were fetched for have run. */
   void endFetchIfUsed(WriteQueue queue) {
     Fetch fetch = fetches.get(queue);
-    if (fetch != null && queue.removedCount >= fetch.endRemovedCount) {
+    if (fetch != null && queue.executedCount >= fetch.endExecutedCount) {
       endFetch(queue);
     }
   }
@@ -117,12 +117,11 @@ final class RowFetcher {
 
   private void startFetch(WriteQueue queue, Consumer<RowReader> missedRead) {
     List<Consumer<KeyspaceWriter>> dryRuns =
-        queue.requests.stream()
-            .limit(MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK)
+        queue.listFirstRequests(MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK).stream()
             .map(Request::createDryRun)
             .toList();
     Fetch fetch = new Fetch(window.getAppliedCount());
-    fetch.endRemovedCount = queue.removedCount + dryRuns.size();
+    fetch.endExecutedCount = queue.executedCount + dryRuns.size();
     fetches.put(queue, fetch);
     fetchCount++;
     startTask(queue, fetch, FIRST_TASK_WORK_BYTES, missedRead.andThen(createReads(dryRuns, 0)));

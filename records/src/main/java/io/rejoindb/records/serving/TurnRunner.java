@@ -56,11 +56,10 @@ final class TurnRunner {
               : attemptRequest(queue, proposal);
       if (step == Step.EXECUTED) {
         longWrites.removeRequest(queue);
-        proposal.addRequest(queue, queue.removeFirstRequest());
-        queue.waitStartNanos = nowNanos;
+        proposal.addRequest(queue, queue.removeExecutedRequest(nowNanos));
       }
     } while (step == Step.EXECUTED
-        && !queue.requests.isEmpty()
+        && !queue.isEmpty()
         && meter.getWorkBytes() - startBytes < TURN_WORK_BYTES);
     rows.setFetchedRows(null);
 
@@ -74,29 +73,26 @@ final class TurnRunner {
     }
   }
 
-  /** Refuses the requests of {@code queue}, unless the first is being staged or is in a fork. */
-  void refuseUnlessStarted(WriteQueue queue) {
-    if (!stager.isOwner(queue) && !longWrites.isAdmitted(queue)) {
-      refuseQueue(queue, WriteResult.OVERLOADED);
-    }
+  /** Returns whether the first request of {@code queue} is being staged, or is in a fork. */
+  boolean hasStarted(WriteQueue queue) {
+    return stager.isOwner(queue) || longWrites.isAdmitted(queue);
   }
 
-  /** Hands the requests of {@code queue} back. If a worker has one, resumes it soon instead. */
-  void refuseAtSessionEnd(WriteQueue queue) {
-    if (!longWrites.cancelWorker(queue)) {
-      refuseQueue(queue, WriteResult.NOT_LEADER);
+  /**
+   * Forgets the first request of {@code queue}. If a worker has it, resumes the queue soon instead.
+   */
+  boolean tryAbandonRequest(WriteQueue queue) {
+    if (longWrites.cancelWorker(queue)) {
+      return false;
     }
-  }
-
-  private void refuseQueue(WriteQueue queue, WriteResult result) {
     fetcher.endFetch(queue);
     stager.cancelWait(queue);
     longWrites.removeRequest(queue);
-    scheduler.refuseQueue(queue, result);
+    return true;
   }
 
   private Step attemptRequest(WriteQueue queue, Proposal proposal) {
-    Request request = queue.requests.element();
+    Request request = queue.getFirstRequest();
     boolean isLong = longWrites.isAdmitted(queue);
     if (!request.getLargeValues().isEmpty()
         && keyspace.canWriteChunks()
@@ -130,7 +126,7 @@ final class TurnRunner {
     } else {
       meter.limitWork(isLimited ? maxLoopWorkBytes : MeteredRows.NO_LIMIT);
       try {
-        queue.requests.element().execute(keyspace);
+        queue.getFirstRequest().execute(keyspace);
       } finally {
         meter.limitWork(MeteredRows.NO_LIMIT);
       }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteExecutor {
   private static final long CLOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int OVERDUE_CHECKS_PER_DELAY = 20;
 
   private final SessionContext context;
   private final TaskLoop loop;
@@ -36,7 +37,6 @@ final class WriteExecutor {
   /** Whether the last pass left work that a commit or an apply may unblock. */
   private boolean isWaitingForEntries;
 
-  /** No queue is overdue before this time. */
   private long overdueCheckNanos;
 
   WriteExecutor(SessionContext context) {
@@ -118,7 +118,7 @@ final class WriteExecutor {
         advanceLog(builder, nowNanos);
       }
       if (scheduler.hasRequests()) {
-        refuseOverdueQueues(nowNanos);
+        refuseOverdueBatches(nowNanos);
       }
     } catch (RuntimeException | Error failure) {
       context.failureHandler().accept(failure);
@@ -159,30 +159,35 @@ final class WriteExecutor {
     }
   }
 
-  private void refuseOverdueQueues(long nowNanos) {
+  private void refuseOverdueBatches(long nowNanos) {
     if (nowNanos - overdueCheckNanos >= 0) {
       long maxDelayNanos = context.options().maxQueueDelay().toNanos();
-      long minRemainingNanos = maxDelayNanos;
-      for (WriteQueue queue : scheduler.listNonEmptyQueues()) {
-        long remainingNanos = maxDelayNanos - (nowNanos - queue.waitStartNanos);
-        if (remainingNanos > 0) {
-          minRemainingNanos = Math.min(minRemainingNanos, remainingNanos);
-        } else if (builder == null) {
-          scheduler.refuseQueue(queue, WriteResult.OVERLOADED);
-        } else {
-          builder.turns.refuseUnlessStarted(queue);
-        }
-      }
-      overdueCheckNanos = nowNanos + minRemainingNanos;
+      scheduler
+          .listNonEmptyQueues()
+          .forEach(queue -> refuseBatches(queue, nowNanos - maxDelayNanos));
+      overdueCheckNanos = nowNanos + maxDelayNanos / OVERDUE_CHECKS_PER_DELAY;
     }
     timer.expireBy(overdueCheckNanos);
   }
 
-  private void refuseAtSessionEnd(WriteQueue queue) {
-    if (builder == null) {
-      scheduler.refuseQueue(queue, WriteResult.NOT_LEADER);
-    } else {
-      builder.turns.refuseAtSessionEnd(queue);
+  private void refuseBatches(WriteQueue queue, long cutoffNanos) {
+    if (queue.listener == null) {
+      return;
     }
+    queue.refuseLaterBatches(cutoffNanos);
+    boolean hasStarted = builder != null && builder.turns.hasStarted(queue);
+    if (queue.waitStartNanos - cutoffNanos <= 0 && !hasStarted && tryAbandonRequest(queue)) {
+      scheduler.refuseFirstBatch(queue, WriteResult.OVERLOADED);
+    }
+  }
+
+  private void refuseAtSessionEnd(WriteQueue queue) {
+    while (!queue.isEmpty() && tryAbandonRequest(queue)) {
+      scheduler.refuseFirstBatch(queue, WriteResult.NOT_LEADER);
+    }
+  }
+
+  private boolean tryAbandonRequest(WriteQueue queue) {
+    return builder == null || builder.turns.tryAbandonRequest(queue);
   }
 }

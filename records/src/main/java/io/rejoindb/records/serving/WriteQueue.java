@@ -1,8 +1,8 @@
 package io.rejoindb.records.serving;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,44 +18,93 @@ final class WriteQueue {
   /** Null if nobody waits for the results. Such requests need an entry only for their effects. */
   final @Nullable Listener listener;
 
-  final ArrayDeque<Request> requests = new ArrayDeque<>(2);
-
   /** The work of the requests whose entries are not applied yet. */
   long unappliedWorkBytes;
 
-  /** When the first request became the first. */
+  /** When the first request arrived, or when the one before it in its batch was executed. */
   long waitStartNanos;
 
-  /** How many requests have left the queue. */
-  long removedCount;
+  /** How many requests have been executed. */
+  long executedCount;
 
   /** How often the first request has missed the cache. */
   int missCount;
+
+  /** The rest of the first batch. It is empty only if there is no later one. */
+  private final ArrayDeque<Request> firstBatch = new ArrayDeque<>(2);
+
+  private final ArrayDeque<Batch> laterBatches = new ArrayDeque<>(0);
+
+  private record Batch(List<Request> requests, long arrivalNanos) {}
 
   WriteQueue(@Nullable Listener listener) {
     this.listener = listener;
   }
 
-  Request removeFirstRequest() {
-    removedCount++;
-    missCount = 0;
-    return requests.remove();
+  boolean isEmpty() {
+    return firstBatch.isEmpty();
   }
 
-  void reportResult(List<Request> finished, WriteResult result) {
+  Request getFirstRequest() {
+    return firstBatch.element();
+  }
+
+  List<Request> listFirstRequests(int maxCount) {
+    return Stream.concat(
+            firstBatch.stream(), laterBatches.stream().flatMap(batch -> batch.requests.stream()))
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Adds requests that arrived together. The list must not be empty. */
+  void addBatch(List<Request> requests, long arrivalNanos) {
+    if (isEmpty()) {
+      firstBatch.addAll(requests);
+      waitStartNanos = arrivalNanos;
+    } else {
+      laterBatches.add(new Batch(requests, arrivalNanos));
+    }
+  }
+
+  Request removeExecutedRequest(long nowNanos) {
+    Request request = firstBatch.remove();
+    executedCount++;
+    waitStartNanos = nowNanos;
+    advanceToNextRequest();
+    return request;
+  }
+
+  void refuseFirstBatch(WriteResult result) {
+    refuseRequests(List.copyOf(firstBatch), result);
+    firstBatch.clear();
+    advanceToNextRequest();
+  }
+
+  /** Refuses the batches behind the first that had arrived by {@code cutoffNanos}. */
+  void refuseLaterBatches(long cutoffNanos) {
+    while (!laterBatches.isEmpty() && laterBatches.element().arrivalNanos - cutoffNanos <= 0) {
+      refuseRequests(laterBatches.remove().requests, WriteResult.OVERLOADED);
+    }
+  }
+
+  void reportResult(List<Request> requests, WriteResult result) {
     if (listener != null) {
-      listener.onResult(finished, result);
+      listener.onResult(requests, result);
     }
   }
 
-  void refuseRequests(WriteResult result) {
-    List<Request> refused = new ArrayList<>(requests.size());
-    while (!requests.isEmpty()) {
-      refused.add(removeFirstRequest());
-    }
+  private void refuseRequests(List<Request> requests, WriteResult result) {
     if (result == WriteResult.OVERLOADED) {
-      refused.forEach(request -> request.markRefused(WriteResult.OVERLOAD_ERROR));
+      requests.forEach(request -> request.markRefused(WriteResult.OVERLOAD_ERROR));
     }
-    reportResult(refused, result);
+    reportResult(requests, result);
+  }
+
+  private void advanceToNextRequest() {
+    missCount = 0;
+    if (isEmpty() && !laterBatches.isEmpty()) {
+      Batch next = laterBatches.remove();
+      addBatch(next.requests, next.arrivalNanos);
+    }
   }
 }

@@ -32,9 +32,9 @@ final class WriteScheduler {
   }
 
   void addRequests(WriteQueue queue, List<Request> requests, long nowNanos) {
-    queue.requests.addAll(requests);
+    queue.addBatch(requests, nowNanos);
     if (nonEmptyQueues.add(queue)) {
-      queue.waitStartNanos = nowNanos;
+
       if (!tryThrottleQueue(queue)) {
         (requests.size() < MIN_BACKLOG_COUNT ? newQueues : backloggedQueues).add(queue);
       }
@@ -73,7 +73,7 @@ final class WriteScheduler {
    * Ends a turn in which no request had to wait, and returns whether {@code queue} is ready again.
    */
   boolean endTurn(WriteQueue queue) {
-    if (queue.requests.isEmpty()) {
+    if (queue.isEmpty()) {
       nonEmptyQueues.remove(queue);
       return false;
     }
@@ -92,13 +92,15 @@ final class WriteScheduler {
     return List.copyOf(nonEmptyQueues);
   }
 
-  /** Refuses all requests of {@code queue}. Nothing may resume it afterwards. */
-  void refuseQueue(WriteQueue queue, WriteResult result) {
-    nonEmptyQueues.remove(queue);
+  /** Refuses the first batch of {@code queue}. Whatever it waited for must not resume the queue. */
+  void refuseFirstBatch(WriteQueue queue, WriteResult result) {
     newQueues.remove(queue);
     backloggedQueues.remove(queue);
     throttledQueues.remove(queue);
-    queue.refuseRequests(result);
+    queue.refuseFirstBatch(result);
+    if (endTurn(queue)) {
+      onReady.run();
+    }
   }
 
   private boolean tryThrottleQueue(WriteQueue queue) {
