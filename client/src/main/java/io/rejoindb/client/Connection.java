@@ -9,14 +9,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.NetUtil;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,15 +53,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
    */
   void open(List<byte[][]> handshake) {
     // Connecting in a later task keeps a synchronous failure from re-entering the caller.
-    boolean isLiteral =
-        NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(address.host(), address.port()),
-            isLiteral ? Runnable::run : context.resources().getLookupExecutor())
-        .thenAcceptAsync(resolved -> connect(resolved, handshake), context.eventLoop())
+    context
+        .resources()
+        .getHostLookups()
+        .resolveHost(address.host())
+        .thenAcceptAsync(
+            ip -> connect(new InetSocketAddress(ip, address.port()), handshake),
+            context.eventLoop())
         .exceptionallyAsync(
             failure -> {
-              close(failure);
+              close(
+                  new IOException(
+                      "cannot connect to " + address + ": " + failure.getMessage(), failure));
               return null;
             },
             context.eventLoop());
@@ -71,8 +72,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @SuppressWarnings("deprecation") // Netty 4.1 lacks RECVBUF_ALLOCATOR.
   private void connect(InetSocketAddress resolved, List<byte[][]> handshake) {
-    if (isClosed || resolved.isUnresolved()) {
-      close(new IOException("cannot resolve the host of " + address));
+    if (isClosed) {
       return;
     }
     ChannelFuture connectFuture =

@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -18,12 +19,10 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads of one client. All are daemon threads, and start on first use. */
 final class IoResources implements AutoCloseable {
-  private static final int LOOKUP_THREAD_COUNT = 4;
-
   private final EventLoopGroup eventLoopGroup;
   private final ExecutorService lookupExecutor =
-      Executors.newFixedThreadPool(
-          LOOKUP_THREAD_COUNT, new DefaultThreadFactory("rejoindb-client-lookup", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("rejoindb-client-lookup", true));
+  private final HostLookups hostLookups = new HostLookups(lookupExecutor, InetAddress::getByName);
 
   @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
   IoResources(int ioThreadCount) {
@@ -46,7 +45,11 @@ final class IoResources implements AutoCloseable {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
-  /** Returns the executor for DNS lookups and the seed supplier, which may block. */
+  HostLookups getHostLookups() {
+    return hostLookups;
+  }
+
+  /** Returns the executor for the seed supplier, which may block. */
   Executor getLookupExecutor() {
     return lookupExecutor;
   }
