@@ -21,7 +21,7 @@ final class Call<T> implements Request {
   final Command<T> command;
   final int slot;
   final long deadlineNanos;
-  private final long startNanos = System.nanoTime();
+  final long startNanos = System.nanoTime();
   private final Callback<? super T> callback;
 
   /** Null until the call is admitted. */

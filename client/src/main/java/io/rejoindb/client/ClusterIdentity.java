@@ -60,14 +60,19 @@ final class ClusterIdentity {
 
   /** Returns the handshake for a member of a group, with that group's watermark if there is one. */
   List<byte[][]> createHandshake(int groupId) {
+    // Concurrent calls have no order, so one refused write need not stop the others.
+    return List.of(
+        createSessionRequest(groupId), Arguments.encodeAll("CLIENT", "CAPA", "independent-writes"));
+  }
+
+  byte[][] createSessionRequest(int groupId) {
     Arguments request = new Arguments().addAll(createSessionRequest()).add(groupId);
     Watermark watermark = watermarks.get(groupId);
     if (watermark != null) {
       request.add(watermark.historyId());
       request.add(watermark.epoch()).add(watermark.commitIndex());
     }
-    // Concurrent calls have no order, so one refused write need not stop the others.
-    return List.of(request.toArray(), Arguments.encodeAll("CLIENT", "CAPA", "independent-writes"));
+    return request.toArray();
   }
 
   private void advanceWatermark(Watermark watermark) {

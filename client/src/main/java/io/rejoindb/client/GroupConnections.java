@@ -5,12 +5,15 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that carry one group's calls: one per {@link TrafficClass} to the leader, opened
- * on first use, and those to former leaders, which stay open while they still deliver replies.
+ * on first use; as many idle ones to its standby; and those to former leaders, which stay open
+ * while they still deliver replies.
  */
 final class GroupConnections {
   /** After this silence a connection is assumed broken. Above the server's hold time. */
@@ -20,6 +23,8 @@ final class GroupConnections {
   private final int groupId;
   private final Consumer<Throwable> leaderFailureListener;
   private final Map<TrafficClass, Connection> leaderConnections = new EnumMap<>(TrafficClass.class);
+  private final Map<TrafficClass, Connection> standbyConnections =
+      new EnumMap<>(TrafficClass.class);
   private final List<Connection> openConnections = new ArrayList<>();
 
   GroupConnections(IoContext context, int groupId, Consumer<Throwable> leaderFailureListener) {
@@ -30,20 +35,50 @@ final class GroupConnections {
 
   Connection getOrOpen(TrafficClass trafficClass, ServerAddress leader) {
     Connection connection = leaderConnections.get(trafficClass);
-    if (connection == null) {
-      connection = new Connection(context, leader, this::onConnectionClosed);
-      connection.open(context.identity().createHandshake(groupId));
-      leaderConnections.put(trafficClass, connection);
-      openConnections.add(connection);
+    if (connection != null) {
+      return connection;
     }
+    connection = standbyConnections.get(trafficClass);
+    if (connection != null && connection.address.equals(leader)) {
+      // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
+      connection.send(
+          Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
+    } else {
+      connection = openConnection(leader);
+    }
+    leaderConnections.put(trafficClass, connection);
     return connection;
   }
 
-  /** Sends {@code request} on an open connection to the leader, if there is one. */
-  void sendIfConnected(Request request) {
-    leaderConnections.values().stream()
-        .findFirst()
-        .ifPresent(connection -> connection.send(request));
+  /** Opens a connection to {@code standby} for each one to the leader, unless it exists. */
+  void connectToStandby(ServerAddress standby) {
+    for (TrafficClass trafficClass : leaderConnections.keySet()) {
+      Connection connection = standbyConnections.get(trafficClass);
+      if (connection == null || !connection.address.equals(standby)) {
+        standbyConnections.put(trafficClass, openConnection(standby));
+      }
+    }
+  }
+
+  /** Returns the standby's address if a connection to it is ready, and it is not {@code leader}. */
+  @Nullable ServerAddress findConnectedStandby(@Nullable ServerAddress leader) {
+    for (Connection connection : standbyConnections.values()) {
+      if (connection.isEstablished() && !connection.address.equals(leader)) {
+        return connection.address;
+      }
+    }
+    return null;
+  }
+
+  private Connection openConnection(ServerAddress address) {
+    Connection connection = new Connection(context, address, this::onConnectionClosed);
+    connection.open(context.identity().createHandshake(groupId));
+    openConnections.add(connection);
+    return connection;
+  }
+
+  Optional<Connection> findLeaderConnection() {
+    return leaderConnections.values().stream().findFirst();
   }
 
   void onLeaderChanged() {
@@ -75,7 +110,9 @@ final class GroupConnections {
       boolean isStale =
           leaderConnections.containsValue(connection)
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
-              : silenceNanos > ProbeDelay.MIN_NANOS || connection.getPendingCount() == 0;
+              : silenceNanos > ProbeDelay.MIN_NANOS
+                  || (connection.getPendingCount() == 0
+                      && !standbyConnections.containsValue(connection));
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
       }

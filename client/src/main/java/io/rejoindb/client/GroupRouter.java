@@ -19,11 +19,6 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Enough for the old and new addresses of seven members. */
   private static final int MAX_MEMBER_ADDRESSES = 16;
 
-  private static final long MIN_WATERMARK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** Limits an I/O thread to 200 watermark requests a second, however many groups it uses. */
-  private static final long WATERMARK_INTERVAL_NANOS_PER_GROUP = TimeUnit.MILLISECONDS.toNanos(5);
-
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
@@ -32,7 +27,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private final IoContext context;
   private final int groupId;
-  private final long watermarkIntervalNanos;
+  private final GroupRefresher refresher;
   private final GroupLayout layout;
   private final TopologyLoader topologyLoader;
   private final GroupConnections connections;
@@ -46,8 +41,6 @@ final class GroupRouter implements LeaderSearch.Listener {
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
   private long nextProbeNanos = System.nanoTime();
-  private long nextWatermarkNanos = System.nanoTime();
-  private boolean isWatermarkStale;
 
   GroupRouter(
       IoContext context,
@@ -58,11 +51,10 @@ final class GroupRouter implements LeaderSearch.Listener {
       LoadShedder shedder) {
     this.context = context;
     this.groupId = groupId;
-    this.watermarkIntervalNanos =
-        Math.max(MIN_WATERMARK_INTERVAL_NANOS, groupCount * WATERMARK_INTERVAL_NANOS_PER_GROUP);
     this.layout = layout;
     this.topologyLoader = topologyLoader;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
+    this.refresher = new GroupRefresher(context.identity(), connections, groupCount);
     this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
     this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
     this.shedder = shedder;
@@ -85,7 +77,9 @@ final class GroupRouter implements LeaderSearch.Listener {
       startSearch();
       return;
     }
-    connections.getOrOpen(call.getTrafficClass(), leader).send(call);
+    Connection connection = connections.getOrOpen(call.getTrafficClass(), leader);
+    connection.send(call);
+    refresher.onCallSent(connection, call.startNanos);
   }
 
   void redirect(Call<?> call, ServerAddress source, Reply.SimpleError moved) {
@@ -128,7 +122,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   }
 
   void onCallSucceeded(ServerAddress source) {
-    isWatermarkStale = true;
+    refresher.onCallSucceeded();
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(System.nanoTime());
       postponeSearch();
@@ -177,7 +171,8 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private void onLeaderFailed(Throwable cause) {
     routingFailure = cause;
-    setLeader(null);
+    // The standby holds calls during the election, and redirects them if it does not win.
+    setLeader(connections.findConnectedStandby(leader));
   }
 
   private void setLeader(@Nullable ServerAddress address) {
@@ -227,7 +222,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }
-    refreshWatermarkIfDue(nowNanos);
+    refresher.refreshIfOverdue(nowNanos);
     shedder.updateLimit(nowNanos);
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
@@ -237,17 +232,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       topologyLoader.requestLoad();
     }
-    return hasCalls || isWatermarkStale || shedder.isShedding();
-  }
-
-  private void refreshWatermarkIfDue(long nowNanos) {
-    if (isWatermarkStale && nowNanos - nextWatermarkNanos >= 0) {
-      isWatermarkStale = false;
-      nextWatermarkNanos = nowNanos + watermarkIntervalNanos;
-      connections.sendIfConnected(
-          Request.createInternal(
-              ClusterIdentity.WATERMARK_REQUEST, context.identity()::recordWatermark));
-    }
+    return hasCalls || refresher.isStale() || shedder.isShedding();
   }
 
   void visitCalls(Consumer<Call<?>> visitor) {

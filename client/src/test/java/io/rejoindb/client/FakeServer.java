@@ -33,6 +33,7 @@ final class FakeServer implements AutoCloseable {
 
   volatile List<FakeServer> members = List.of(this);
   volatile FakeServer leader = this;
+  volatile FakeServer standby;
   volatile String clusterId = "cluster";
 
   /** While set, data requests and probes get no reply. */
@@ -115,6 +116,8 @@ final class FakeServer implements AutoCloseable {
               Reply.bulk("history"),
               Reply.integer(1),
               Reply.integer(7));
+      case "RJ.STANDBY" ->
+          standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
       case "CLIENT" -> Reply.OK;
       case "CLUSTER" -> describeSlots();
       case "EXISTS" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();

@@ -148,6 +148,30 @@ class RejoinClientTest {
         .containsExactly(List.of("INCRBY", "key", "1"), List.of("RJ.VERSION", "key"));
   }
 
+  @ParameterizedTest(name = "leader killed: {0}")
+  @ValueSource(booleans = {false, true})
+  void switchesToTheStandbyWithoutANewConnection(boolean isKilled) throws IOException {
+    first.standby = second;
+    while (second.countCommands("CLIENT") == 0) {
+      client.execute(WRITE);
+    }
+    // Later refreshes must keep that connection.
+    long refreshCount = first.countCommands("RJ.STANDBY");
+    while (first.countCommands("RJ.STANDBY") < refreshCount + 2) {
+      client.execute(WRITE);
+    }
+    int acceptedCount = second.getAcceptedCount();
+
+    electLeader(second);
+    if (isKilled) {
+      first.close();
+    }
+
+    assertThat(client.execute(WRITE)).isOne();
+    assertThat(second.dataRequests).hasSize(1);
+    assertThat(second.getAcceptedCount()).isEqualTo(acceptedCount);
+  }
+
   @Test
   void leavesARedirectCycle() {
     first.leader = second;

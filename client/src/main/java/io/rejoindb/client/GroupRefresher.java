@@ -1,0 +1,70 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Refreshes the watermark and the standby of a group that is in use. Its requests share the packets
+ * of a call where possible: for a nearly idle client they would be a third of all packets.
+ */
+final class GroupRefresher {
+  private static final byte[][] STANDBY_REQUEST = Arguments.encodeAll("RJ.STANDBY");
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Bounds the refreshes per second of an I/O thread, however many groups it uses. */
+  private static final long DELAY_NANOS_PER_GROUP = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final ClusterIdentity identity;
+  private final GroupConnections connections;
+  private final long maxDelayNanos;
+  private long lastRefreshNanos;
+  private long deadlineNanos;
+  private boolean isStale;
+
+  GroupRefresher(ClusterIdentity identity, GroupConnections connections, int groupCount) {
+    this.identity = identity;
+    this.connections = connections;
+    this.maxDelayNanos = Math.max(MIN_DELAY_NANOS, groupCount * DELAY_NANOS_PER_GROUP);
+    this.lastRefreshNanos = System.nanoTime() - maxDelayNanos;
+  }
+
+  /** Returns whether a call has succeeded since the last refresh. */
+  boolean isStale() {
+    return isStale;
+  }
+
+  void onCallSucceeded() {
+    if (!isStale) {
+      isStale = true;
+      deadlineNanos = System.nanoTime() + maxDelayNanos;
+    }
+  }
+
+  void onCallSent(Connection connection, long callStartNanos) {
+    if (isStale && callStartNanos - lastRefreshNanos >= maxDelayNanos / 2) {
+      sendRequests(connection);
+    }
+  }
+
+  void refreshIfOverdue(long nowNanos) {
+    if (isStale && nowNanos - deadlineNanos >= 0) {
+      isStale = false;
+      connections.findLeaderConnection().ifPresent(this::sendRequests);
+    }
+  }
+
+  private void sendRequests(Connection connection) {
+    isStale = false;
+    lastRefreshNanos = System.nanoTime();
+    connection.send(
+        Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark));
+    connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
+  }
+
+  /** Any other reply keeps the connections: their member may be the leader by now. */
+  private void onStandbyReply(Reply reply) {
+    if (reply instanceof Reply.Bulk address) {
+      connections.connectToStandby(ServerAddress.parse(address.toText()));
+    }
+  }
+}
