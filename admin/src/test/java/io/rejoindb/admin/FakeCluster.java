@@ -69,7 +69,7 @@ public final class FakeCluster implements ProcessGateway {
     this.layout = layout;
     config = ConfigCreator.createCluster(directory, layout, 7000);
     client = new AdminClient(config, this);
-    addresses = AddressBook.open(config, null).getAddresses();
+    addresses = new LinkedHashMap<>(AddressBook.open(config, null).getAddresses());
     addresses.forEach((name, address) -> {
       MemberKind kind = layout.isWitness(name) ? MemberKind.WITNESS : MemberKind.DATA;
       for (GroupId group : layout.getGroupsOf(name)) {

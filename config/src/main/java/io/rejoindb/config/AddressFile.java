@@ -9,11 +9,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads and writes {@code NAME HOST:PORT} lines. Names may be missing and two names may share an
- * address, because a scheduler publishes addresses late. The ports of different addresses must not
- * overlap.
+ * address, because a scheduler publishes addresses late.
  */
 public final class AddressFile {
   private AddressFile() {}
@@ -21,15 +21,34 @@ public final class AddressFile {
   /** Returns the addresses in file order. */
   public static Map<MemberName, Address> readAddresses(Path file) {
     Map<MemberName, Address> addresses = new LinkedHashMap<>();
-    Map<Address, MemberName> namesByAddress = new HashMap<>();
     for (TextFiles.Row row : TextFiles.splitRows(TextFiles.readText(file))) {
       try {
-        addRow(row, addresses, namesByAddress);
+        addRow(row, addresses);
       } catch (IllegalArgumentException e) {
         throw ConfigException.atLine(file, row.lineNumber(), String.valueOf(e.getMessage()));
       }
     }
     return Collections.unmodifiableMap(addresses);
+  }
+
+  /** Describes two unequal addresses with a common port. An outdated line may cause that. */
+  public static Optional<String> findPortOverlap(Map<MemberName, Address> addresses) {
+    Map<Address, MemberName> namesByAddress = new HashMap<>();
+    for (Map.Entry<MemberName, Address> entry : addresses.entrySet()) {
+      Address address = entry.getValue();
+      int firstPort = Math.max(1, address.port() - Ports.PORTS_PER_PROCESS + 1);
+      int lastPort = Math.min(Ports.MAX_BASE_PORT, address.port() + Ports.PORTS_PER_PROCESS - 1);
+      for (int port = firstPort; port <= lastPort; port++) {
+        MemberName other = namesByAddress.get(new Address(address.host(), port));
+        if (other != null && port != address.port()) {
+          return Optional.of(
+              "%s at port %d overlaps %s at port %d; each process uses %d consecutive ports"
+                  .formatted(entry.getKey(), address.port(), other, port, Ports.PORTS_PER_PROCESS));
+        }
+      }
+      namesByAddress.put(address, entry.getKey());
+    }
+    return Optional.empty();
   }
 
   /** Creates or atomically replaces {@code file}. */
@@ -45,10 +64,7 @@ public final class AddressFile {
     return text.toString();
   }
 
-  private static void addRow(
-      TextFiles.Row row,
-      Map<MemberName, Address> addresses,
-      Map<Address, MemberName> namesByAddress) {
+  private static void addRow(TextFiles.Row row, Map<MemberName, Address> addresses) {
     if (row.fields().size() != 2) {
       throw new IllegalArgumentException(
           "expected NAME HOST:PORT, but got \"" + String.join(" ", row.fields()) + "\"");
@@ -60,17 +76,5 @@ public final class AddressFile {
       throw new IllegalArgumentException(
           name.value() + " already has the address " + previousAddress);
     }
-    int lastPort = Math.min(Ports.MAX_BASE_PORT, address.port() + Ports.PORTS_PER_PROCESS - 1);
-    for (int port = Math.max(1, address.port() - Ports.PORTS_PER_PROCESS + 1);
-        port <= lastPort;
-        port++) {
-      MemberName other = namesByAddress.get(new Address(address.host(), port));
-      if (other != null && port != address.port()) {
-        throw new IllegalArgumentException(
-            "%s at port %d overlaps %s at port %d; each process uses %d consecutive ports"
-                .formatted(name, address.port(), other, port, Ports.PORTS_PER_PROCESS));
-      }
-    }
-    namesByAddress.put(address, name);
   }
 }

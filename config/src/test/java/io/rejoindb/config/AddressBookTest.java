@@ -52,14 +52,14 @@ class AddressBookTest {
   }
 
   @Test
-  void rejectsOverlappingPortsOfOneHost() throws IOException {
+  void readsOverlappingPortsOfOneHostAndFindsThem() throws IOException {
     for (int port : new int[] {6998, 6999, 7001, 7002}) {
       Path file = writeAddresses("orders-0-0 db1:7000\norders-0-1 DB1:" + port);
-      assertThatThrownBy(() -> AddressFile.readAddresses(file))
-          .hasMessageContaining(":2: orders-0-1 at port " + port + " overlaps orders-0-0");
+      assertThat(AddressFile.findPortOverlap(AddressFile.readAddresses(file)).orElseThrow())
+          .startsWith("orders-0-1 at port " + port + " overlaps orders-0-0");
     }
     Path file = writeAddresses("a db1:7000\nb db1:7000\nc db1:7003\nd db1:6997\ne db2:7001");
-    assertThat(AddressFile.readAddresses(file)).hasSize(5);
+    assertThat(AddressFile.findPortOverlap(AddressFile.readAddresses(file))).isEmpty();
   }
 
   @Test

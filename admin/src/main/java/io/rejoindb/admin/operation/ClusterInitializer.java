@@ -11,6 +11,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.AddressFile;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap.PlanRecord;
@@ -63,6 +64,10 @@ public final class ClusterInitializer {
    * @throws AdminException if it is refused, or at the timeout
    */
   public static ClusterStatus initialize(AdminClient client, Poller poller) {
+    Optional<String> overlap = AddressFile.findPortOverlap(client.getGateway().readAddresses());
+    if (overlap.isPresent()) {
+      throw new AdminException("in the address file, " + overlap.get());
+    }
     try (BootstrapFile file = BootstrapFile.open(client.getConfig())) {
       new ClusterInitializer(client, file).createGroups(poller);
       file.markSpent();

@@ -12,8 +12,10 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,13 @@ class ClusterInitializerTest {
 
     assertThat(initialize().isAvailable()).isTrue();
     assertThat(cluster.sentActions).hasSize(20);
+  }
+
+  @Test
+  void refusesOverlappingPorts() {
+    cluster.readAddresses().put(new MemberName("orders-0-1"), new Address("127.0.0.1", 7001));
+
+    assertRefused("orders-0-1 at port 7001 overlaps orders-0-0");
   }
 
   @Test
