@@ -209,7 +209,7 @@ public final class GroupAnalysis {
                   + " on its own volume or an empty one, and repeat until it serves.");
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
-              "Fewer than a majority of its volumes are intact: those of "
+              "Fewer than a majority of its members run on their own intact volumes: those of "
                   + names
                   + " do not match.",
               "Restart those members on their own volumes." + forceRecovery);
@@ -278,9 +278,10 @@ public final class GroupAnalysis {
         .orElse(null);
   }
 
-  /** The leader's comes first. */
+  /** The leader's comes first. An empty volume says nothing about its group. */
   private Stream<ProcessConfiguration> streamConfigurations() {
     return Stream.concat(view.findLeader().stream(), responders.stream())
+        .filter(responder -> responder.core().membership() != null)
         .flatMap(responder -> responder.observation().findConfiguration().stream());
   }
 

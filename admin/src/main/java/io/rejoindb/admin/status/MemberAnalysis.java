@@ -58,7 +58,9 @@ final class MemberAnalysis {
           MemberState.REFUSED,
           "Its volume is refused, and its data is kept: "
               + process.detail()
-              + ". Restart it on its own volume or on an empty one, and keep the refused volume.");
+              + (view.findConfirmedCommitIndex().isPresent()
+                  ? ". Restart it on its own volume or on an empty one, and keep the refused volume."
+                  : ". Restart it on its own volume, not on an empty one, which a recovery counts as lost."));
     }
     if (core == null) {
       return new Verdict(MemberState.UNPROVEN, explainMissingCore(seat, process));

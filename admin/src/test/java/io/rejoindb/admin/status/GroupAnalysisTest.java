@@ -51,6 +51,18 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void advisesAnEmptyVolumeOnlyWhileTheGroupHasALeader() {
+    FakeProcess refused = cluster.getProcess("orders-0-2");
+    refused.state = ProcessStatus.State.REFUSED;
+    assertMember("orders-0-2", MemberState.REFUSED, "or on an empty one");
+
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    refused.running = true;
+
+    assertMember("orders-0-2", MemberState.REFUSED, "not on an empty one");
+  }
+
+  @Test
   void reportsAHealthyGroupWithTheDocumentedJsonFields() {
     JsonObject group =
         JsonParser.parseString(Json.format(cluster.client.getStatus()))
