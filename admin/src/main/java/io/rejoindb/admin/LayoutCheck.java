@@ -6,7 +6,9 @@ import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
 
 /** Compares the layout of a command's {@code cluster.toml} with that of each observed process. */
 final class LayoutCheck {
@@ -23,6 +25,9 @@ final class LayoutCheck {
       return observation;
     }
     ClusterDimensions expected = layout.getDimensions();
+    status.cores().stream()
+        .filter(LayoutCheck::isProven)
+        .forEach(core -> checkSeats(expected, core));
     ProcessConfiguration remote = status.configuration();
     if (remote == null) {
       // Release 0.1.0 reports no layout, but a witness lists its groups.
@@ -45,6 +50,21 @@ final class LayoutCheck {
         null,
         new StatusFailure(
             StatusFailure.Kind.OTHER_LAYOUT, "its cluster.toml has " + remote.dimensions()));
+  }
+
+  /** Without replicated settings, only the seats reveal an edit that every process has read. */
+  private static void checkSeats(ClusterDimensions expected, ProcessStatus.Core core) {
+    MembershipEntry latest = core.status().membership();
+    if (latest == null) {
+      return;
+    }
+    int witnessCount = latest.membership().countSeats(Seat::isWitness);
+    int groupSize = latest.membership().seats().size() - witnessCount;
+    if (groupSize != expected.groupSize() || witnessCount != expected.witnessesPerGroup()) {
+      throw expected.createMismatch(
+          "group %s has group_size = %d, witnesses = %d"
+              .formatted(core.group(), groupSize, witnessCount));
+    }
   }
 
   private static boolean isProven(ProcessStatus.Core core) {

@@ -10,14 +10,20 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Seat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupUpdaterTest {
@@ -75,6 +81,24 @@ class GroupUpdaterTest {
     configureProcess(getProcess(3), 2, WINDOW_MILLIS);
     assertThat(formatStatus()).contains("its cluster.toml has groups = 2");
     assertFinalizationWaits("orders-0-3");
+  }
+
+  @ParameterizedTest
+  @EnumSource(MemberKind.class)
+  void recordsNoLayoutThatTheMembershipContradicts(MemberKind surplusKind) {
+    List<Seat> seats = new ArrayList<>(getProcess(0).membership.seats());
+    seats.add(Seat.createAbsent(new MemberName("orders-0-5"), surplusKind));
+    cluster.getProcesses(GROUP).forEach(process -> process.membership = new Membership(seats));
+
+    assertFinalizationWaits("[cluster] cannot change after init");
+  }
+
+  @Test
+  void advisesNoFinalizationOfAGroupWithoutALeader() {
+    cluster.setLeader(GROUP, null);
+    cluster.getProcesses(GROUP).forEach(FakeProcess::wipe);
+
+    assertThat(formatStatus()).contains("format -)").doesNotContain("finalize-upgrade");
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.rejoindb.server.gossip;
 
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link GossipAgent} of a replica process on its core thread, peer port and volume. */
 public final class Gossip implements OutsideWatermarks {
+  private final ClusterDimensions dimensions;
+  private final Consumer<ConfigException> mismatchHandler;
   private final PeerConnector connector;
   private final EventLoop coreLoop;
   private final GossipTraffic traffic = new GossipTraffic();
@@ -33,12 +37,17 @@ public final class Gossip implements OutsideWatermarks {
    *
    * @param statusSupplier called on the core thread; returns null unless a core runs on this
    *     member's own volume
+   * @param mismatchHandler is told of a group that the layout lacks. A peer on protocol 1 does not
+   *     compare layouts in the handshake.
    */
   public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
-      Supplier<@Nullable ReplicaStatus> statusSupplier) {
+      Supplier<@Nullable ReplicaStatus> statusSupplier,
+      Consumer<ConfigException> mismatchHandler) {
+    this.dimensions = topology.getLayout().getDimensions();
+    this.mismatchHandler = mismatchHandler;
     this.connector = connector;
     this.coreLoop = coreLoop;
     this.agent =
@@ -106,6 +115,11 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   private final class Host implements GossipHost {
+    @Override
+    public void onUnknownGroup(GroupId group) {
+      mismatchHandler.accept(dimensions.createMismatch("the cluster has a group " + group));
+    }
+
     @Override
     public void schedule(Duration delay, Runnable task) {
       if (!coreLoop.isShuttingDown()) {

@@ -1,6 +1,7 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -16,4 +17,7 @@ public interface GossipHost {
    * after a failure.
    */
   void connect(MemberName name, Address address, Consumer<@Nullable GossipLink> onFinished);
+
+  /** A leader has published a view of {@code group}, which this process's layout lacks. */
+  default void onUnknownGroup(GroupId group) {}
 }

@@ -70,7 +70,9 @@ final class ViewFlood {
   void receiveViews(GossipLink link, List<GroupView> views) {
     RemoteState remote = remoteStates.get(link);
     for (GroupView view : views) {
-      if (remote != null && view.group().value() < remote.viewIds.length) {
+      if (view.group().value() >= topology.getLayout().groupCount()) {
+        host.onUnknownGroup(view.group());
+      } else if (remote != null) {
         remote.viewIds[view.group().value()] = view.id();
         mergeView(view);
       }

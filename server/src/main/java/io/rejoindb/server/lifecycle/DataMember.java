@@ -92,7 +92,13 @@ final class DataMember implements Member {
             node.getAddress(),
             node.getAddressBook()::findAddress);
     spreadCache = new LeaderSpreadCache(topology);
-    gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
+    gossip =
+        new Gossip(
+            topology,
+            node.getConnector(),
+            node.getEventLoop(),
+            this::findStatus,
+            mismatch -> StorageEvents.reportFailure(node, mismatch));
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
   }
 

@@ -18,6 +18,7 @@ import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
@@ -76,7 +77,11 @@ final class GossipCluster implements AutoCloseable {
 
   /** Creates a member whose gossip is not started, so it accepts connections and never answers. */
   Member listen(MemberName name) {
-    Member member = new Member(name);
+    return listen(name, layout);
+  }
+
+  Member listen(MemberName name, ClusterLayout configuredLayout) {
+    Member member = new Member(name, configuredLayout);
     members.put(name, member);
     return member;
   }
@@ -100,17 +105,19 @@ final class GossipCluster implements AutoCloseable {
     final MemberName name;
     final Topology topology;
     final Gossip gossip;
+    final CompletableFuture<ConfigException> layoutMismatch = new CompletableFuture<>();
     volatile long receivedByteCount;
 
     private final ChannelGroup channels = new DefaultChannelGroup(loop);
     private volatile Consumer<Channel> receiver = _ -> {};
     private volatile ReplicaStatus status;
 
-    private Member(MemberName name) {
+    private Member(MemberName name, ClusterLayout configuredLayout) {
       this.name = name;
       topology =
-          new Topology(layout, name, getAddress(name), other -> Optional.of(getAddress(other)));
-      gossip = new Gossip(topology, this, loop, () -> status);
+          new Topology(
+              configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
+      gossip = new Gossip(topology, this, loop, () -> status, layoutMismatch::complete);
       channels.add(
           new ServerBootstrap()
               .group(loop)
