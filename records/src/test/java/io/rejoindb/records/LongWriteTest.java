@@ -66,6 +66,20 @@ class LongWriteTest {
     assertThat(locked.getReplies()).containsExactly("3");
   }
 
+  @Test
+  void optimisticAttemptDoesNotMergeIntoALockedSlot() {
+    SteppedConnection holder = replica.start(LONG_TXN + " DO 2 INCR {t}a");
+    List<Runnable> holderResults = replica.runWorkersAndWithholdResults();
+    replica.call("INCR {t}a");
+    SteppedConnection optimistic = replica.start(LONG_TXN + " DO 2 INCR {t}a");
+    List<Runnable> optimisticResults = replica.runWorkersAndWithholdResults();
+    replica.deliverResults(holderResults);
+    replica.deliverResults(optimisticResults);
+    replica.releaseAll();
+    assertThat(holder.getReplies()).containsExactly("[1 [1000 2]]");
+    assertThat(optimistic.getReplies()).containsExactly("[1 [1000 3]]");
+  }
+
   /** The sweep has not deleted the key yet, so only its expiry time shows the conflict. */
   @Test
   void keyThatAReadSawExpiredIsNotPersisted() {

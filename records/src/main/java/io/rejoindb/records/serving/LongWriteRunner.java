@@ -54,12 +54,16 @@ final class LongWriteRunner {
     if (admittedWrites.isEmpty() || queue.getFirstRequest().isLoopTask()) {
       return false;
     }
+    LongWrite own = admittedWrites.get(queue);
     int slot = queue.getFirstRequest().getSlot();
-    for (LongWrite write : admittedWrites.values()) {
-      if (write.holdsLock() && (slot == Request.NO_SLOT || write.slots.get(slot))) {
-        // A finished attempt never waits, so two holders of locks cannot wait for each other.
-        LongWrite own = admittedWrites.get(queue);
-        return (own == null || own.fork == null) && queuesAwaitingLock.add(queue);
+    // An attempt starts only after this check, so no two locks overlap and no holder of one waits.
+    for (LongWrite other : admittedWrites.values()) {
+      boolean sharesSlot =
+          own != null
+              ? own.slots.intersects(other.slots)
+              : slot == Request.NO_SLOT || other.slots.get(slot);
+      if (sharesSlot && other.holdsLock() && !other.equals(own)) {
+        return queuesAwaitingLock.add(queue);
       }
     }
     return false;
