@@ -51,15 +51,22 @@ final class PipelineGenerator {
   static long estimateMinBytes(RequestPattern pattern, byte[] value) {
     return switch (pattern) {
       case PIPELINED_READS, READS_BEHIND_WRITES, LARGE_MGET, LARGE_ECHOES -> value.length;
-      case LARGE_WRITES, LARGE_TRANSACTION, TOKEN_REPLAYS ->
+      case LARGE_WRITES, LARGE_TRANSACTION, TOKEN_REPLAYS, CREATED_VALUES ->
           (long) WRITE_COST_FACTOR * value.length;
       case RANGE_PAGES -> 1 << 20;
-      case LARGE_HASH, MANY_ARGUMENTS, LARGE_WATCH_SET, LONG_TRANSACTION -> 8 << 20;
+      case LARGE_HASH,
+          MANY_ARGUMENTS,
+          LARGE_WATCH_SET,
+          LONG_TRANSACTION,
+          SLOW_TRANSACTION,
+          MASS_EXPIRY ->
+          8 << 20;
     };
   }
 
   /**
-   * Returns a pipeline that writes only {@code ownKey}, which must not exist, and deletes it last.
+   * Returns a pipeline that writes only keys that start with {@code ownKey}, and leaves none
+   * behind.
    */
   List<Step> generateSteps(RequestPattern pattern, String ownKey) {
     int readCount = countRepeats(value.length);
@@ -92,6 +99,9 @@ final class PipelineGenerator {
               Step.expectBulk(value, "RJ.ONCE", valueKey, ownKey, "GET", valueKey));
       case LARGE_ECHOES ->
           Collections.nCopies(readCount, createWithValue(input -> input.expectBulk(value), "ECHO"));
+      case CREATED_VALUES -> generateCreations(ownKey);
+      case SLOW_TRANSACTION -> Step.wrapInTransaction(generateComparisons(ownKey));
+      case MASS_EXPIRY -> List.of(createExpiringKeys(ownKey));
     };
   }
 
@@ -110,6 +120,31 @@ final class PipelineGenerator {
     List<Step> steps = new ArrayList<>(Collections.nCopies(countWrites(), write));
     steps.add(Step.expectBulk(value, "GETDEL", ownKey));
     return steps;
+  }
+
+  private List<Step> generateCreations(String ownKey) {
+    List<Step> pair =
+        List.of(
+            Step.expectLine(":" + value.length, "SETRANGE", ownKey, value.length - 1, "x"),
+            Step.expectLine(":1", "DEL", ownKey));
+    return Collections.nCopies(countWrites(), pair).stream().flatMap(List::stream).toList();
+  }
+
+  private static List<Step> generateComparisons(String ownKey) {
+    List<Step> steps =
+        new ArrayList<>(List.of(Step.expectLine("+OK", "SET", ownKey, "x".repeat(2_000))));
+    steps.addAll(Collections.nCopies(10, Step.expectLine(":2000", "LCS", ownKey, ownKey, "LEN")));
+    steps.add(Step.expectLine(":1", "DEL", ownKey));
+    return steps;
+  }
+
+  private static Step createExpiringKeys(String keyPrefix) {
+    int keyCount = 5_000;
+    List<Object> words = new ArrayList<>(List.of("MSETEX", keyCount));
+    IntStream.range(0, keyCount)
+        .forEach(index -> Collections.addAll(words, keyPrefix + ":" + index, "v"));
+    Collections.addAll(words, "PX", 500);
+    return Step.expectLine(":1", words.toArray());
   }
 
   private List<Step> generateChangesAndReads(String ownKey, int readCount) {

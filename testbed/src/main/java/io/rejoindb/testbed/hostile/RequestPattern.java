@@ -16,5 +16,11 @@ public enum RequestPattern {
   LONG_TRANSACTION,
   /** A large reply of {@code RJ.ONCE}, which cannot be streamed, and its replays. */
   TOKEN_REPLAYS,
-  LARGE_ECHOES
+  LARGE_ECHOES,
+  /** Small commands that each create a large value. */
+  CREATED_VALUES,
+  /** A transaction that reads little, but computes for long. */
+  SLOW_TRANSACTION,
+  /** Thousands of keys that expire at once. */
+  MASS_EXPIRY
 }
