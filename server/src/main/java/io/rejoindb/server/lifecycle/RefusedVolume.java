@@ -5,18 +5,22 @@ import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.disk.VolumeLockedException;
+import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a process runs while its volume is refused: cores that say so, and perhaps a donor. */
 final class RefusedVolume implements AutoCloseable {
-  private record DirectoryVersion(@Nullable Object fileKey, FileTime modifiedTime) {}
+  /** Each start of the owner rewrites the identity files, but need not modify their directory. */
+  private record DirectoryVersion(
+      @Nullable Object fileKey, FileTime modifiedTime, List<Long> identityModifiedMillis) {}
 
   private final Node node;
   private final Path directory;
@@ -106,7 +110,12 @@ final class RefusedVolume implements AutoCloseable {
   private static Optional<DirectoryVersion> readVersion(Path directory) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
-      return Optional.of(new DirectoryVersion(attributes.fileKey(), attributes.lastModifiedTime()));
+      List<Long> identityTimes =
+          IdentityFiles.COPY_NAMES.stream()
+              .map(name -> directory.resolve(name).toFile().lastModified())
+              .toList();
+      return Optional.of(
+          new DirectoryVersion(attributes.fileKey(), attributes.lastModifiedTime(), identityTimes));
     } catch (IOException missing) {
       return Optional.empty();
     }

@@ -158,6 +158,25 @@ class ServerProcessTest {
   }
 
   @Test
+  void offersAVolumeAgainAfterItsOwnerHasUsedIt() throws Exception {
+    createCluster(1, 3, 0).initialize();
+    cluster.abortAll();
+    Run donor = cluster.start("t-0-1", cluster.getVolume("t-0-0"), null);
+    donor.awaitEvent(LifecycleEvent.LOG_OFFERED);
+
+    Run owner = cluster.start("t-0-0");
+    owner.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+    owner.stop();
+
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(donor.logLines())
+                .filteredOn(line -> line.contains("LOG_OFFERED"))
+                .hasSize(2));
+  }
+
+  @Test
   void acceptsDeclareLostForAMemberOnARefusedVolume() throws Exception {
     createCluster(1, 3, 0).initialize();
     cluster.abortAll();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * place needs no free space, so a process can start on a full disk.
  */
 public final class IdentityFiles {
-  private static final List<String> COPY_NAMES = List.of("identity-a", "identity-b");
+  public static final List<String> COPY_NAMES = List.of("identity-a", "identity-b");
   private static final String TEMPORARY_NAME = "identity.tmp";
   private static final Set<String> NAMES_ON_EMPTY_VOLUME =
       Set.of("lost+found", Disk.LOCK_FILE, TEMPORARY_NAME);
