@@ -19,6 +19,7 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.load.ClientSender;
 import io.rejoindb.testbed.load.ClusterClients;
+import io.rejoindb.testbed.load.SenderPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,9 +82,15 @@ final class BenchCommand implements Callable<Integer> {
   Duration timeout = Duration.ofSeconds(10);
 
   @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "Independent clients, each with its own connections (default: 1).")
+  int clientCount = 1;
+
+  @Option(
       names = "--client-threads",
       paramLabel = "N",
-      description = "The client's I/O threads (default: ${DEFAULT-VALUE} on this machine).")
+      description = "Each client's I/O threads (default: ${DEFAULT-VALUE} on this machine).")
   int clientThreadCount =
       Math.clamp(
           Runtime.getRuntime().availableProcessors() / CORES_PER_CLIENT_THREAD,
@@ -97,8 +104,8 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (clientThreadCount < 1 || timeout.isZero()) {
-      throw new ConfigException("--client-threads and --timeout must be positive");
+    if (clientCount < 1 || clientThreadCount < 1 || timeout.isZero()) {
+      throw new ConfigException("--clients, --client-threads and --timeout must be positive");
     }
     if (configFile == null) {
       ClusterLayout layout = layoutOptions.createLayout(groupCount);
@@ -122,8 +129,8 @@ final class BenchCommand implements Callable<Integer> {
         "RejoinDB",
         config.getLayout().groupCount(),
         benchmark -> {
-          try (RejoinClient client = connectClient(config)) {
-            return benchmark.runSteady(new ClientSender(client, !skipsTokens), config.getLayout());
+          try (SenderPool clients = connectClients(config)) {
+            return benchmark.runSteady(clients, config.getLayout());
           }
         });
   }
@@ -144,10 +151,9 @@ final class BenchCommand implements Callable<Integer> {
       limitBandwidths(cluster, bandwidths);
       cluster.startAll();
       cluster.initialize();
-      try (RejoinClient client = connectClient(cluster.getConfig())) {
+      try (SenderPool clients = connectClients(cluster.getConfig())) {
         var benchCluster = new LocalBenchCluster(cluster);
-        BenchResult result =
-            benchmark.runScenario(new ClientSender(client, !skipsTokens), benchCluster);
+        BenchResult result = benchmark.runScenario(clients, benchCluster);
         benchCluster.checkNoProcessCrashed();
         return result;
       }
@@ -174,18 +180,22 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  /** Sends one read, so that a wrong address or credential is an error and not a measurement. */
-  private RejoinClient connectClient(ClusterConfig config) {
-    RejoinClient client =
-        ClusterClients.createBuilder(config, null)
-            .timeout(timeout)
-            .ioThreadCount(clientThreadCount)
-            .build();
+  /** Each sends one read, so that a wrong address or credential is an error, not a measurement. */
+  private SenderPool connectClients(ClusterConfig config) {
+    var clients = new SenderPool();
     try {
-      client.execute(Commands.exists("bench"));
-      return client;
+      for (int index = 0; index < clientCount; index++) {
+        RejoinClient client =
+            ClusterClients.createBuilder(config, null)
+                .timeout(timeout)
+                .ioThreadCount(clientThreadCount)
+                .build();
+        clients.addSender(new ClientSender(client, !skipsTokens), client::close);
+        client.execute(Commands.exists("bench"));
+      }
+      return clients;
     } catch (RejoinException e) {
-      client.close();
+      clients.close();
       throw new BenchException("the cluster does not serve: " + e.getMessage());
     }
   }

@@ -95,7 +95,7 @@ public final class BenchOptions {
   @Option(
       names = "--measurements",
       paramLabel = "FILE",
-      description = "Write the histograms, to merge them with those of other generators.")
+      description = "Write the measurements and the verdict, for the merge command.")
   @Nullable Path measurementFile;
 
   @Option(names = "--keep", description = "Keep the logs, volumes and history.")
@@ -133,7 +133,10 @@ public final class BenchOptions {
   private void printResult(String systemName, BenchResult result) throws IOException {
     report.printReport(result.toJson(), result.toText());
     if (measurementFile != null) {
-      MeasurementFile.write(measurementFile, result.report().statistics().measurements());
+      MeasurementFile.write(
+          measurementFile,
+          result.report().statistics().measurements(),
+          result.report().checkResult());
     }
     if (plotFile != null) {
       String title = systemName + ": " + scenario;
@@ -161,6 +164,7 @@ public final class BenchOptions {
               .createBuilder(scenario, groupCount)
               .warmUp(warmUp)
               .startTime(startTime)
+              .keepsTimelines(measurementFile != null)
               .seriesInterval(
                   interval.compareTo(MIN_SERIES_INTERVAL) > 0 ? interval : MIN_SERIES_INTERVAL)
               .build();

@@ -85,6 +85,8 @@ class BenchCommandTest {
     "bench --value-size 3B, the value size must be from 20",
     "bench --concurrency 8 --reads-per-second 5, cannot be combined",
     "bench --no-check, needs --history",
+    "bench --clients 0, must be positive",
+    "merge --clock-offsets 1 a b, expected 2",
     "check no-such-history, no such file"
   })
   void refusesInvalidArguments(String commandLine, String expectedMessage) throws Exception {

@@ -68,7 +68,8 @@ public final class CheckedLoad implements AutoCloseable {
         };
     KeySampler sampler = KeySampler.create(options.distribution(), options.zipfExponent(), keys);
     requests = new RequestFactory(workload, sampler, keys.keyCount(), sourceId);
-    recorder = new LoadRecorder(layout.groupCount(), options.seriesInterval());
+    recorder =
+        new LoadRecorder(layout.groupCount(), options.seriesInterval(), options.keepsTimelines());
     history = new HistoryWriter(historyFile, sourceId);
     executor = new RequestExecutor(sender, keys, requests, history, recorder);
   }

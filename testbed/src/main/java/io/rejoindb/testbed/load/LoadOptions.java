@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmUp how long the traffic runs, recorded and checked, before it is measured
  * @param startTime when the measurement starts; if not null, it replaces {@code warmUp}
  * @param seriesInterval the resolution of the time series
+ * @param keepsTimelines whether to keep the times of stalls and slow requests, which a merge needs
  */
 public record LoadOptions(
     WorkloadKind workload,
@@ -31,7 +32,8 @@ public record LoadOptions(
     boolean readsAllKeys,
     Duration warmUp,
     @Nullable Instant startTime,
-    Duration seriesInterval) {
+    Duration seriesInterval,
+    boolean keepsTimelines) {
 
   public static final int DEFAULT_KEYS_PER_GROUP = 1_000;
   public static final double DEFAULT_ZIPF_EXPONENT = 0.8;
@@ -109,6 +111,7 @@ public record LoadOptions(
     private @Nullable GroupId onlyGroup;
     private @Nullable Instant startTime;
     private boolean preload;
+    private boolean keepsTimelines;
     private boolean readsAllKeys;
     private Duration warmUp = Duration.ZERO;
     private Duration seriesInterval = Duration.ofSeconds(1);
@@ -185,6 +188,11 @@ public record LoadOptions(
       return this;
     }
 
+    public Builder keepsTimelines(boolean keepsTimelines) {
+      this.keepsTimelines = keepsTimelines;
+      return this;
+    }
+
     public LoadOptions build() {
       return new LoadOptions(
           workload,
@@ -199,7 +207,8 @@ public record LoadOptions(
           readsAllKeys,
           warmUp,
           startTime,
-          seriesInterval);
+          seriesInterval,
+          keepsTimelines);
     }
   }
 }

@@ -72,8 +72,9 @@ record RequestExecutor(
 
     @Override
     public void onFailure(Outcome outcome, String reason) {
-      measurement.recordFailure(reason);
-      complete(outcome, request.action(), HistoryClock.getNanos());
+      long nowNanos = HistoryClock.getNanos();
+      measurement.recordFailure(reason, nowNanos);
+      complete(outcome, request.action(), nowNanos);
     }
 
     @Override

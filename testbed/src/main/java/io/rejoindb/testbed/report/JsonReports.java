@@ -26,6 +26,15 @@ public final class JsonReports {
     return json;
   }
 
+  public static Map<String, @Nullable Object> convertSlowestRequests(SlowestRequests requests) {
+    Map<String, @Nullable Object> json = new LinkedHashMap<>();
+    json.put("group", requests.group());
+    json.put("time", requests.time().toString());
+    json.put("write_max_ms", round(requests.writeMillis()));
+    json.put("read_max_ms", round(requests.readMillis()));
+    return json;
+  }
+
   static Map<String, @Nullable Object> convertLoadReport(LoadReport report) {
     Statistics statistics = report.statistics();
     PhaseSummary total = statistics.total();

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class LoadRecorder {
   private final long intervalNanos;
   private final List<StallTracker> stallTrackers;
+  private final List<Timeline> timelines;
+  private final boolean keepsTimelines;
   private final List<Phase> phases = new CopyOnWriteArrayList<>();
   private final Queue<Statistics.Event> events = new ConcurrentLinkedQueue<>();
   private final LongAdder answeredWriteCount = new LongAdder();
@@ -30,7 +32,9 @@ public final class LoadRecorder {
   private volatile @Nullable Phase currentPhase;
 
   /** Creates a recorder that measures nothing until the first phase starts. */
-  public LoadRecorder(int groupCount, Duration seriesInterval) {
+  public LoadRecorder(int groupCount, Duration seriesInterval, boolean keepsTimelines) {
+    this.keepsTimelines = keepsTimelines;
+    timelines = createTimelines(groupCount);
     intervalNanos = seriesInterval.toNanos();
     stallTrackers = Stream.generate(StallTracker::new).limit(groupCount).toList();
   }
@@ -40,13 +44,14 @@ public final class LoadRecorder {
    * wait for the JVM to load and recompile the measuring code.
    */
   public synchronized void startWarmUp(long nowNanos) {
-    currentPhase = new Phase("warm-up", nowNanos, nowNanos);
+    currentPhase = new Phase("warm-up", nowNanos, nowNanos, createTimelines(timelines.size()));
   }
 
   /** Ends the current phase, if any, and starts another. */
   public synchronized void startPhase(String name, long nowNanos) {
     endPhase(nowNanos);
-    var phase = new Phase(name, nowNanos, phases.isEmpty() ? nowNanos : getOriginNanos());
+    var phase =
+        new Phase(name, nowNanos, phases.isEmpty() ? nowNanos : getOriginNanos(), timelines);
     phases.add(phase);
     currentPhase = phase;
   }
@@ -98,10 +103,11 @@ public final class LoadRecorder {
     if (!phases.isEmpty()) {
       Samples samples = phases.getLast().getThreadSamples();
       for (int group = 0; group < stallTrackers.size(); group++) {
-        samples
-            .groups
-            .get(group)
-            .recordStall(stallTrackers.get(group).getCurrentStallNanos(nowNanos), nowNanos);
+        long stallNanos = stallTrackers.get(group).getCurrentStallNanos(nowNanos);
+        samples.groups.get(group).recordStall(stallNanos, nowNanos);
+        if (stallNanos > 0) {
+          timelines.get(group).recordStall(stallNanos, nowNanos);
+        }
       }
     }
     List<PhaseSummary> summaries =
@@ -109,6 +115,10 @@ public final class LoadRecorder {
             .map(phase -> PhaseSummary.create(phase.name, mergePhases(List.of(phase))))
             .toList();
     return mergePhases(phases).computeStatistics(summaries, List.copyOf(events));
+  }
+
+  static List<Timeline> createTimelines(int groupCount) {
+    return Stream.generate(Timeline::new).limit(groupCount).toList();
   }
 
   private long getOriginNanos() {
@@ -125,7 +135,8 @@ public final class LoadRecorder {
         phases.stream().mapToLong(phase -> phase.durationNanos).sum(),
         phases.stream().mapToLong(phase -> phase.writeCount).sum(),
         phases.stream().mapToLong(phase -> phase.readCount).sum(),
-        merged);
+        merged,
+        timelines);
   }
 
   /** A request that awaits its result. */
@@ -157,10 +168,14 @@ public final class LoadRecorder {
         samples.groups.get(group).recordStall(stallNanos, nowNanos);
         getIntervalHistogram(phase, samples).recordLatency(latencyNanos);
         samples.conditionFailedCount += outcome == Outcome.CONDITION_FAILED ? 1 : 0;
+        if (keepsTimelines && isWrite) {
+          phase.timelines.get(group).recordStall(stallNanos, nowNanos);
+        }
+        recordSpan(phase, nowNanos, false);
       }
     }
 
-    public void recordFailure(String reason) {
+    public void recordFailure(String reason, long nowNanos) {
       if (isWrite) {
         stallTrackers.get(group).recordFailure();
       }
@@ -170,6 +185,14 @@ public final class LoadRecorder {
         samples.groups.get(group).getHistogram(isWrite).recordFailure();
         getIntervalHistogram(phase, samples).recordFailure();
         samples.addFailures(reason, 1);
+        recordSpan(phase, nowNanos, true);
+      }
+    }
+
+    private void recordSpan(Phase phase, long nowNanos, boolean isFailed) {
+      if (keepsTimelines) {
+        var span = new Timeline.Span(intendedNanos, nowNanos, isFailed);
+        phase.timelines.get(group).recordRequest(isWrite, span);
       }
     }
 
@@ -183,6 +206,7 @@ public final class LoadRecorder {
     final String name;
     final long startNanos;
     final long originNanos;
+    final List<Timeline> timelines;
     final Queue<Samples> allThreadSamples = new ConcurrentLinkedQueue<>();
 
     @SuppressWarnings("ThreadLocalUsage") // The samples belong to this phase.
@@ -194,7 +218,8 @@ public final class LoadRecorder {
     long writeCount;
     long readCount;
 
-    Phase(String name, long startNanos, long originNanos) {
+    Phase(String name, long startNanos, long originNanos, List<Timeline> timelines) {
+      this.timelines = timelines;
       this.name = name;
       this.startNanos = startNanos;
       this.originNanos = originNanos;

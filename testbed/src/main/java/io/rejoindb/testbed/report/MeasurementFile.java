@@ -1,5 +1,7 @@
 package io.rejoindb.testbed.report;
 
+import io.rejoindb.testbed.check.CheckResult;
+import io.rejoindb.testbed.check.Violation;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInput;
@@ -10,24 +12,33 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
-/** Stores {@link Measurements}: a gzip stream of a magic number, a version and the fields. */
+/** Stores a run and its verdict: a gzip stream of a magic number, a version and the fields. */
 public final class MeasurementFile {
   /** {@code RJMEASUR} in ASCII. */
   private static final long MAGIC = 0x524a4d4541535552L;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The size of all fields before the samples. */
   private static final int HEADER_BYTE_COUNT = 6 * Long.BYTES + 2 * Integer.BYTES;
 
+  /** {@code checkResult} is null if the run's history was not checked. */
+  record Content(Measurements run, @Nullable CheckResult checkResult) {}
+
   private MeasurementFile() {}
 
-  public static void write(Path file, Measurements run) throws IOException {
+  public static void write(Path file, Measurements run, @Nullable CheckResult checkResult)
+      throws IOException {
     try (var output =
         new DataOutputStream(
             new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(file))))) {
@@ -40,20 +51,27 @@ public final class MeasurementFile {
       output.writeLong(run.writeCount);
       output.writeLong(run.readCount);
       writeSamples(output, run.samples);
+      for (Timeline timeline : run.timelines) {
+        timeline.writeTo(output);
+      }
+      output.writeBoolean(checkResult != null);
+      if (checkResult != null) {
+        writeCheckResult(output, checkResult);
+      }
     }
   }
 
   /** Throws {@link IllegalArgumentException} if {@code file} is damaged or of another format. */
-  static Measurements read(Path file) throws IOException {
+  static Content read(Path file) throws IOException {
     return readRun(file, true);
   }
 
   /** Returns the run in {@code file} without its samples, and does not verify the checksum. */
   static Measurements readHeader(Path file) throws IOException {
-    return readRun(file, false);
+    return readRun(file, false).run();
   }
 
-  private static Measurements readRun(Path file, boolean includesSamples) throws IOException {
+  private static Content readRun(Path file, boolean includesSamples) throws IOException {
     try (var stored = Files.newInputStream(file);
         var decompressed = new GZIPInputStream(stored)) {
       // Reading to the end verifies the checksum before anything is parsed.
@@ -66,17 +84,56 @@ public final class MeasurementFile {
         throw new IllegalArgumentException(
             file + " is not a measurement file of format version " + VERSION);
       }
-      return new Measurements(
-          input.readInt(),
-          input.readLong(),
-          input.readLong(),
-          input.readLong(),
-          input.readLong(),
-          input.readLong(),
-          includesSamples ? readSamples(input) : new Samples());
+      List<Timeline> timelines = new ArrayList<>();
+      var run =
+          new Measurements(
+              input.readInt(),
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              includesSamples ? readSamples(input) : new Samples(),
+              timelines);
+      while (includesSamples && timelines.size() < run.groupCount) {
+        timelines.add(Timeline.readFrom(input));
+      }
+      return new Content(
+          run, includesSamples && input.readBoolean() ? readCheckResult(input) : null);
     } catch (ZipException | EOFException e) {
       throw new IllegalArgumentException(file + " is not a complete measurement file", e);
     }
+  }
+
+  private static void writeCheckResult(DataOutput output, CheckResult result) throws IOException {
+    output.writeInt(result.violationCounts().size());
+    for (Map.Entry<Violation.Kind, Long> count : result.violationCounts().entrySet()) {
+      output.writeUTF(count.getKey().name());
+      output.writeLong(count.getValue());
+    }
+    output.writeInt(result.examples().size());
+    for (Violation example : result.examples()) {
+      output.writeUTF(example.kind().name());
+      output.writeLong(example.key());
+      output.writeUTF(example.detail());
+    }
+    output.writeLong(result.checkedOperationCount());
+    output.writeLong(result.readBackKeyCount());
+    output.writeLong(result.clockSkew().toNanos());
+  }
+
+  private static CheckResult readCheckResult(DataInput input) throws IOException {
+    Map<Violation.Kind, Long> counts = new EnumMap<>(Violation.Kind.class);
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      counts.put(Violation.Kind.valueOf(input.readUTF()), input.readLong());
+    }
+    List<Violation> examples = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      Violation.Kind kind = Violation.Kind.valueOf(input.readUTF());
+      examples.add(new Violation(kind, input.readLong(), input.readUTF()));
+    }
+    return new CheckResult(
+        input.readLong(), input.readLong(), Duration.ofNanos(input.readLong()), counts, examples);
   }
 
   private static void writeSamples(DataOutput output, Samples samples) throws IOException {

@@ -1,5 +1,7 @@
 package io.rejoindb.testbed.report;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,6 +16,7 @@ public final class Measurements {
   final long writeCount;
   final long readCount;
   final Samples samples;
+  final List<Timeline> timelines;
 
   Measurements(
       int groupCount,
@@ -22,7 +25,8 @@ public final class Measurements {
       long durationNanos,
       long writeCount,
       long readCount,
-      Samples samples) {
+      Samples samples,
+      List<Timeline> timelines) {
     this.groupCount = groupCount;
     this.intervalNanos = intervalNanos;
     this.startNanos = startNanos;
@@ -30,6 +34,34 @@ public final class Measurements {
     this.writeCount = writeCount;
     this.readCount = readCount;
     this.samples = samples;
+    this.timelines = timelines;
+  }
+
+  /**
+   * Returns the slowest requests of {@code group} that were outstanding within {@code margin} of
+   * {@code time}.
+   *
+   * @throws IllegalArgumentException if this run has no such group, or does not include that time
+   */
+  public SlowestRequests findSlowestRequests(int group, Instant time, Duration margin) {
+    Instant start = Instant.EPOCH.plusNanos(startNanos);
+    Instant end = start.plusNanos(durationNanos);
+    if (group < 0 || group >= groupCount) {
+      throw new IllegalArgumentException(
+          "the group must be from 0 to %d, but is %d".formatted(groupCount - 1, group));
+    }
+    if (time.isBefore(start.minus(margin)) || time.isAfter(end.plus(margin))) {
+      throw new IllegalArgumentException(
+          "the time must be from %s to %s, but is %s".formatted(start, end, time));
+    }
+    long firstNanos = Instant.EPOCH.until(time.minus(margin)).toNanos();
+    long lastNanos = Instant.EPOCH.until(time.plus(margin)).toNanos();
+    Timeline timeline = timelines.get(group);
+    return new SlowestRequests(
+        group,
+        time,
+        timeline.findSlowestMillis(true, firstNanos, lastNanos),
+        timeline.findSlowestMillis(false, firstNanos, lastNanos));
   }
 
   /** Returns the statistics of this run as a whole, without phases or events. */

@@ -15,6 +15,16 @@ public final class TextReports {
     return report.text.toString();
   }
 
+  public static String formatSlowestRequests(SlowestRequests requests) {
+    return formatLine(
+        "Group " + requests.group(),
+        "around %s: slowest write %s, slowest read %s"
+            .formatted(
+                requests.time(),
+                formatMillis(requests.writeMillis()),
+                formatMillis(requests.readMillis())));
+  }
+
   /** Returns one line, aligned with those of the reports. */
   public static String formatLine(String label, String value) {
     return "%-20s%s\n".formatted(label, value);

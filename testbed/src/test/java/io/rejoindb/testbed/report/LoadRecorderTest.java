@@ -15,7 +15,7 @@ import org.w3c.dom.Document;
 class LoadRecorderTest {
   private static final long MILLIS = 1_000_000;
 
-  private final LoadRecorder recorder = new LoadRecorder(2, Duration.ofSeconds(1));
+  private final LoadRecorder recorder = new LoadRecorder(2, Duration.ofSeconds(1), false);
 
   @BeforeEach
   void startPhase() {
@@ -34,7 +34,7 @@ class LoadRecorderTest {
 
   @Test
   void reportsNoRequestOfTheWarmUp() {
-    var warmedUp = new LoadRecorder(1, Duration.ofSeconds(1));
+    var warmedUp = new LoadRecorder(1, Duration.ofSeconds(1), false);
     warmedUp.startWarmUp(0);
     warmedUp.recordSend(0, true, 0, 0).recordAnswer(Outcome.OK, 500 * MILLIS);
     warmedUp.startPhase("first", 1_000 * MILLIS);
@@ -54,7 +54,7 @@ class LoadRecorderTest {
       recordWrite(0, index, index + 1);
     }
     for (int index = 0; index < 10; index++) {
-      sendWrite(1, index).recordFailure("timeout");
+      sendWrite(1, index).recordFailure("timeout", index * MILLIS);
     }
 
     Statistics statistics = finishRun(1_000);
@@ -76,7 +76,7 @@ class LoadRecorderTest {
 
   @Test
   void measuresStallFromOldestWriteWhicheverIsAcknowledgedFirst() {
-    sendWrite(0, 100).recordFailure("timeout");
+    sendWrite(0, 100).recordFailure("timeout", 100 * MILLIS);
     LoadRecorder.PendingRequest slow = sendWrite(0, 200);
     recordWrite(0, 690, 700);
     slow.recordAnswer(Outcome.OK, 710 * MILLIS);
@@ -85,7 +85,7 @@ class LoadRecorderTest {
 
   @Test
   void extendsStallOfGroupThatNeverRecovers() {
-    sendWrite(1, 100).recordFailure("timeout");
+    sendWrite(1, 100).recordFailure("timeout", 100 * MILLIS);
     assertThat(getLongestStallMillis(finishRun(5_000))).isEqualTo(4_900);
   }
 
@@ -107,7 +107,7 @@ class LoadRecorderTest {
   @Test
   void plotsWellFormedSvgWithLabelsAsText() throws Exception {
     recordWrite(0, 0, 2);
-    sendWrite(0, 1_500).recordFailure("timeout");
+    sendWrite(0, 1_500).recordFailure("timeout", 1_500 * MILLIS);
     recorder.markEvent("kill <a&b>", 1_200 * MILLIS);
 
     String svg = LatencyPlot.render("</text>", finishRun(3_000));
