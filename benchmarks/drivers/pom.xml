@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>rejoindb-benchmark-drivers</artifactId>
-  <description>Runs etcd and SOFAJRaft under the load generator, and times single operations.</description>
+  <description>Runs etcd, MongoDB and SOFAJRaft under the load generator, and times single operations.</description>
 
   <dependencies>
     <dependency>
@@ -45,6 +45,11 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty-shaded</artifactId>
       <version>1.70.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mongodb</groupId>
+      <artifactId>mongodb-driver-sync</artifactId>
+      <version>5.15.0</version>
     </dependency>
     <dependency>
       <groupId>redis.clients</groupId>

@@ -48,6 +48,7 @@ def parse_options():
     add("--address-delay", type=float, default=10, help="start: seconds until they are published")
     add("--killed-share", type=float, default=0, help="rolling-restart: of processes that get SIGKILL")
     add("--round-interval", type=float, default=45, help="rolling-restart: seconds for each member of a group")
+    add("--random-order", action="store_true", help="rolling-restart: of each group's members, drawn from --seed")
     add("--data-mib", type=int, default=0, help="load-data, check-data: the size of each group's data")
     add("--duration", type=float, default=20, help="pause, usage: seconds to pause or measure for")
     return parser.parse_args()

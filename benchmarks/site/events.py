@@ -6,12 +6,10 @@ import shutil
 import signal
 import time
 
-from machine import draw_fraction, parse_name, read_addresses, run_for_each, sleep_until
+from machine import RESTART_POLL_INTERVAL_SECONDS, draw_fraction, parse_name, read_addresses, run_for_each, sleep_until
 
 # The end of a round is left free, so that its last restart is over before the next round begins.
 ACTIVE_SHARE_OF_ROUND = 0.8
-RESTART_POLL_INTERVAL_SECONDS = 1
-START_TIME = re.compile(r"^rejoindb_process_start_time_seconds\S* (\S+)$", re.MULTILINE)
 GROUP_LABEL = re.compile(r'\bgroup="(\d+)"')
 
 
@@ -62,8 +60,15 @@ def restart_in_rounds(machine, options):
     """
     processes = {name: parse_name(name) for name in machine.addresses}
     group_size = 1 + max(index for _, group, index in processes.values() if group is not None)
+
+    def find_round(group, index):
+        if not options.random_order:
+            return (index + group) % group_size
+        order = sorted(range(group_size), key=lambda other: draw_fraction(options.seed, "order", group, other))
+        return order.index(index)
+
     members_by_round = {
-        (group, (index + group) % group_size): name for name, (_, group, index) in processes.items() if group is not None
+        (group, find_round(group, index)): name for name, (_, group, index) in processes.items() if group is not None
     }
     witnesses = sorted(name for name, (_, group, _) in processes.items() if group is None)
 
@@ -74,15 +79,14 @@ def restart_in_rounds(machine, options):
             groups = fetch_groups(machine, name)
             earlier_witnesses = [other for other in witnesses if other < name and groups & fetch_groups(machine, other)]
             return group_size, [members_by_round[group, group_size - 1] for group in groups] + earlier_witnesses
-        round_index = (index + group) % group_size
+        round_index = find_round(group, index)
         delay = ACTIVE_SHARE_OF_ROUND * draw_fraction(options.seed, "delay", group)
         return round_index + delay, [members_by_round[group, round_index - 1]] if round_index > 0 else []
 
     def restart_member(name):
         round_number, predecessors = plan_restart(name)
         sleep_until(options.at + round_number * options.round_interval)
-        run_for_each(predecessors, lambda other: wait_until_restarted(machine, other, options.at))
-        machine.wait_for_probe(name, "safe-to-stop", RESTART_POLL_INTERVAL_SECONDS)
+        machine.wait_until_safe_to_stop(name, predecessors, options.at)
         is_killed = draw_fraction(options.seed, "kill", name) < options.killed_share
         machine.stop_process(name, signal.SIGKILL if is_killed else signal.SIGTERM)
         if is_damaged(name, options):
@@ -98,14 +102,6 @@ def fetch_groups(machine, name):
     return set(map(int, GROUP_LABEL.findall(metrics)))
 
 
-def wait_until_restarted(machine, name, epoch_seconds):
-    """Waits until name, on any machine, is a ready process that started after epoch_seconds."""
-    machine.wait_for_page(
-        name, "/metrics", RESTART_POLL_INTERVAL_SECONDS, lambda page: float(START_TIME.search(page)[1]) > epoch_seconds
-    )
-    machine.wait_for_probe(name, "ready", RESTART_POLL_INTERVAL_SECONDS)
-
-
 def rejoin_empty(machine, options):
     for name in set(options.names) & set(machine.list_names()):
         sleep_until(options.at)
@@ -118,7 +114,7 @@ def rejoin_empty(machine, options):
 def wait_until_rejoined(machine, name):
     start_time = time.monotonic()
     machine.start_process(name)
-    machine.wait_for_probe(name, "ready", 0.25)
+    machine.wait_until_ready(name)
     machine.log_action(f"ready {name} {time.monotonic() - start_time:.2f}")
 
 

@@ -1,12 +1,16 @@
 """The replicas and witnesses that an address file assigns to one machine."""
 
 import hashlib
+import math
 import os
+import re
 import select
 import shutil
 import signal
+import ssl
 import subprocess
 import time
+import tomllib
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -16,8 +20,8 @@ from pathlib import Path
 HTTP_PORT_OFFSET = 2
 PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 600
-# No proxy from the environment may stand between a machine and a probe.
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+RESTART_POLL_INTERVAL_SECONDS = 1
+START_TIME = re.compile(r"^rejoindb_process_start_time_seconds\S* (\S+)$", re.MULTILINE)
 
 
 def read_addresses(file):
@@ -59,6 +63,14 @@ class Machine:
         self.state_directory.mkdir(parents=True, exist_ok=True)
         self.address_file = options.config.parent / "addresses"
         self.addresses = read_addresses(self.address_file)
+        self.deadline = math.inf  # No wait lasts beyond this time, in seconds since the epoch.
+        tls = tomllib.loads(options.config.read_text("utf-8-sig")).get("tls", {})
+        self.ca_file = options.config.parent / tls.get("ca_file", "tls/ca.crt") if tls.get("enabled") else None
+        tls_context = self.ca_file and ssl.create_default_context(cafile=self.ca_file)
+        # No proxy from the environment may stand between a machine and a probe.
+        self.http = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
+        )
 
     def list_names(self):
         return [name for name, (host, _) in self.addresses.items() if host == self.host]
@@ -67,12 +79,21 @@ class Machine:
         with open(self.state_directory / "actions.log", "a") as log:
             print(f"{time.time():.3f} {action}", file=log)
 
-    def start_process(self, name):
+    def create_command(self, name):
         kind = "witness" if parse_name(name)[1] is None else "replica"
         host, port = self.addresses[name]
         command = [self.launcher, kind, "--config", self.config_file, "--name", name]
-        command += ["--volume", self.volume_directory / name, "--listen", f"{host}:{port}"]
-        with open(self.state_directory / f"{name}.log", "a") as log:
+        return command + ["--volume", self.volume_directory / name, "--listen", f"{host}:{port}"]
+
+    def get_log_file(self, name):
+        return self.state_directory / f"{name}.log"
+
+    def compute_timeout(self):
+        return max(0, min(PROBE_TIMEOUT_SECONDS, self.deadline - time.time()))
+
+    def start_process(self, name):
+        command = self.create_command(name)
+        with open(self.get_log_file(name), "a") as log:
             process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
             )
@@ -86,7 +107,7 @@ class Machine:
             arguments = Path(f"/proc/{process_id}/cmdline").read_bytes().split(b"\0")
         except OSError:
             return None
-        return process_id if name.encode() in arguments else None
+        return process_id if name.encode() in map(os.path.basename, arguments) else None
 
     def stop_process(self, name, signal_number):
         process_id = self.find_process_id(name)
@@ -94,8 +115,11 @@ class Machine:
             self.log_action(f"{signal.Signals(signal_number).name} {name}")
             descriptor = os.pidfd_open(process_id)
             signal.pidfd_send_signal(descriptor, signal_number)
-            select.select([descriptor], [], [])
+            timeout = None if signal_number == signal.SIGKILL else self.compute_timeout()
+            has_exited = select.select([descriptor], [], [], timeout)[0]
             os.close(descriptor)
+            if not has_exited:
+                raise TimeoutError(f"{name} has not exited after {timeout:.0f} s")
 
     @contextmanager
     def pause_processes(self, names):
@@ -131,11 +155,13 @@ class Machine:
 
     def fetch_page(self, name, path):
         host, port = self.addresses[name]
-        with HTTP.open(f"http://{host}:{port + HTTP_PORT_OFFSET}{path}", timeout=5) as response:
+        scheme = "https" if self.ca_file else "http"
+        with self.http.open(f"{scheme}://{host}:{port + HTTP_PORT_OFFSET}{path}", timeout=5) as response:
             return response.read().decode()
 
     def wait_for_page(self, name, path, interval_seconds, is_expected=lambda page: True):
-        deadline = time.monotonic() + PROBE_TIMEOUT_SECONDS
+        timeout = self.compute_timeout()
+        deadline = time.monotonic() + timeout
         while True:
             failure = None
             try:
@@ -144,8 +170,24 @@ class Machine:
             except (OSError, HTTPException) as error:
                 failure = error
             if time.monotonic() > deadline:
-                raise TimeoutError(f"{path} of {name} is not as expected after {PROBE_TIMEOUT_SECONDS} s") from failure
+                raise TimeoutError(f"{path} of {name} is not as expected after {timeout:.0f} s") from failure
             time.sleep(interval_seconds)
 
     def wait_for_probe(self, name, probe, interval_seconds=PROBE_INTERVAL_SECONDS):
         self.wait_for_page(name, f"/probes/{probe}", interval_seconds)
+
+    def wait_until_ready(self, name):
+        self.wait_for_probe(name, "ready", 0.25)
+
+    def wait_until_safe_to_stop(self, name, predecessors, epoch_seconds):
+        """Also waits until predecessors, on any machine, are ready processes that started after epoch_seconds."""
+
+        def is_restarted(metrics):
+            return float(START_TIME.search(metrics)[1]) > epoch_seconds
+
+        def wait_until_restarted(other):
+            self.wait_for_page(other, "/metrics", RESTART_POLL_INTERVAL_SECONDS, is_restarted)
+            self.wait_for_probe(other, "ready", RESTART_POLL_INTERVAL_SECONDS)
+
+        run_for_each(predecessors, wait_until_restarted)
+        self.wait_for_probe(name, "safe-to-stop", RESTART_POLL_INTERVAL_SECONDS)

@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 from machine import HTTP_PORT_OFFSET, parse_name, sleep_until
@@ -17,30 +18,39 @@ FLOOR_SAMPLE_COUNT = 200
 BLOCK_BYTES = 4096
 
 
-def read_busy_seconds():
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + softirq) / TICKS_PER_SECOND
+def read_cpu_seconds():
+    """Returns the machine's busy time, and the time that its hypervisor withheld."""
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return (user + nice + system + irq + softirq) / TICKS_PER_SECOND, steal / TICKS_PER_SECOND
 
 
-def read_process(machine, name):
-    """Returns None if the process does not run or answer."""
+def read_resources(machine, name):
+    """Returns None if the process does not run."""
     directory = Path(f"/proc/{machine.find_process_id(name)}")
     try:
         fields = (directory / "stat").read_text().rpartition(")")[2].split()
         status = (directory / "status").read_text()
         targets = [os.path.realpath(link) for link in (directory / "fd").iterdir()]
-        metrics = machine.fetch_page(name, "/metrics")
     except OSError:
         return None
     return {
         "time": time.monotonic(),
         "cpu_seconds": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
-        "gossip_bytes": sum(map(float, GOSSIP_BYTES.findall(metrics))),
         "thread_count": int(fields[17]),
         "memory_mib": int(re.search(r"RssAnon:\s*(\d+)", status)[1]) // 1024,
         "socket_count": sum("socket:" in target for target in targets),
-        "is_leader": bool(SERVING.search(metrics)),
     }
+
+
+def read_process(machine, name):
+    """Returns None if the process does not run or answer."""
+    resources = read_resources(machine, name)
+    try:
+        metrics = machine.fetch_page(name, "/metrics")
+    except OSError:
+        return None
+    gossip_bytes = sum(map(float, GOSSIP_BYTES.findall(metrics)))
+    return resources and {**resources, "gossip_bytes": gossip_bytes, "is_leader": bool(SERVING.search(metrics))}
 
 
 def summarize_process(name, before, after):
@@ -56,9 +66,9 @@ def summarize_process(name, before, after):
 def print_usage(machine, options):
     sleep_until(options.at)
     before = {name: read_process(machine, name) for name in machine.list_names()}
-    start_time, start_busy_seconds = time.monotonic(), read_busy_seconds()
+    start_time, start_busy_seconds = time.monotonic(), read_cpu_seconds()[0]
     time.sleep(options.duration)
-    cores = (read_busy_seconds() - start_busy_seconds) / (time.monotonic() - start_time)
+    cores = (read_cpu_seconds()[0] - start_busy_seconds) / (time.monotonic() - start_time)
     after = {name: read_process(machine, name) for name in before if before[name]}
     files = (file for name in before for file in (machine.volume_directory / name).rglob("*"))
     usage = {
@@ -90,14 +100,9 @@ def time_calls(action):
     return {"p50": durations[len(durations) // 2], "p99": durations[len(durations) * 99 // 100]}
 
 
-def print_floor(machine, _options):
-    """Times a TCP handshake with another member of one of this machine's groups, and a sync."""
-    replicas = [name for name in map(parse_name, machine.list_names()) if name[1] is not None]
-    if not replicas:
-        return
-    cluster, group, index = replicas[0]
-    host, port = machine.addresses[f"{cluster}-{group}-{0 if index else 1}"]
-    peer = socket.gethostbyname(host), port + HTTP_PORT_OFFSET
+@contextmanager
+def open_sync_file(machine):
+    """Yields a function that writes one block durably to the disk of the volumes."""
     file = machine.volume_directory / f"floor.{machine.host}"
     descriptor = os.open(file, os.O_CREAT | os.O_WRONLY | os.O_DIRECT)
     block = mmap.mmap(-1, BLOCK_BYTES)  # O_DIRECT needs aligned memory.
@@ -106,13 +111,29 @@ def print_floor(machine, _options):
         os.pwrite(descriptor, block, 0)
         os.fdatasync(descriptor)
 
+    try:
+        yield write_and_sync
+    finally:
+        os.close(descriptor)
+        file.unlink()
+
+
+def print_floor(machine, _options):
+    """Times a TCP handshake with another member of one of this machine's groups, and a sync."""
+    replicas = [name for name in map(parse_name, machine.list_names()) if name[1] is not None]
+    if not replicas:
+        return
+    cluster, group, index = replicas[0]
+    host, port = machine.addresses[f"{cluster}-{group}-{0 if index else 1}"]
+    peer = socket.gethostbyname(host), port + HTTP_PORT_OFFSET
+
     def connect():
         socket.create_connection(peer).close()
 
-    floor = {
-        "round_trip_ms": time_calls(connect),
-        "sync_ms": time_calls(write_and_sync),
-        "write_floor_ms": time_calls(lambda: (connect(), connect(), write_and_sync())),
-    }
-    file.unlink()
+    with open_sync_file(machine) as write_and_sync:
+        floor = {
+            "round_trip_ms": time_calls(connect),
+            "sync_ms": time_calls(write_and_sync),
+            "write_floor_ms": time_calls(lambda: (connect(), connect(), write_and_sync())),
+        }
     print(json.dumps(floor))

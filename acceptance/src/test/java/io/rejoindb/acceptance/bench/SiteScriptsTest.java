@@ -10,7 +10,6 @@ import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,18 +125,8 @@ class SiteScriptsTest {
   }
 
   private Path runPython(Path script, List<String> scriptArguments) throws Exception {
-    List<String> arguments = new ArrayList<>(List.of("-B", script.toString()));
-    arguments.addAll(scriptArguments);
-    Path outputFile = clusters.createDirectory().resolve("output");
-    Path errorFile = outputFile.resolveSibling("errors");
-    Process process =
-        new Launcher(Path.of("python3")).startProcess(arguments, outputFile, errorFile);
-    try {
-      assertThat(process.waitFor(LocalCluster.TIMEOUT)).as("exit of %s", arguments).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
-    assertThat(process.exitValue()).as(Files.readString(errorFile)).isZero();
-    return outputFile;
+    Cli.Result result = Cli.runPython(script, scriptArguments);
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return Files.writeString(clusters.createDirectory().resolve("output"), result.output());
   }
 }

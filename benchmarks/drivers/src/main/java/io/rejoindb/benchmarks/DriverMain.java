@@ -15,6 +15,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       PeerCommand.Etcd.class,
       PeerCommand.Jraft.class,
+      PeerLoadCommand.class,
+      InitMongoCommand.class,
       FloorCommand.class,
       RollbackCommand.class,
       OperationsCommand.class,

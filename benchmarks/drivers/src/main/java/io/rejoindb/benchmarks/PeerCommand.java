@@ -1,5 +1,6 @@
 package io.rejoindb.benchmarks;
 
+import io.rejoindb.benchmarks.peer.EtcdClient;
 import io.rejoindb.benchmarks.peer.EtcdCluster;
 import io.rejoindb.benchmarks.peer.JraftCluster;
 import io.rejoindb.benchmarks.peer.PeerCluster;
@@ -43,13 +44,12 @@ abstract class PeerCommand implements Callable<Integer> {
   @Command(name = "etcd", description = "Benchmark five members of the etcd on the PATH.")
   static final class Etcd extends PeerCommand {
     static final Path PROGRAM = Path.of("etcd");
-    static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofMillis(500);
 
     @Option(
         names = "--attempt-timeout",
         paramLabel = "DURATION",
         description = "After which a request is sent to another member (default: 500ms).")
-    Duration attemptTimeout = DEFAULT_ATTEMPT_TIMEOUT;
+    Duration attemptTimeout = EtcdClient.DEFAULT_ATTEMPT_TIMEOUT;
 
     @Override
     String getSystemName() {

@@ -1,6 +1,7 @@
 package io.rejoindb.benchmarks;
 
 import io.rejoindb.benchmarks.RollbackExperiment.Result;
+import io.rejoindb.benchmarks.peer.EtcdClient;
 import io.rejoindb.benchmarks.peer.EtcdCluster;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.testbed.bench.LocalBenchCluster;
@@ -54,8 +55,7 @@ final class RollbackCommand implements Callable<Integer> {
   private static Result runOnEtcd(Path directory, int rolledBackCount)
       throws IOException, InterruptedException {
     try (var cluster =
-        new EtcdCluster(
-            PeerCommand.Etcd.PROGRAM, directory, PeerCommand.Etcd.DEFAULT_ATTEMPT_TIMEOUT)) {
+        new EtcdCluster(PeerCommand.Etcd.PROGRAM, directory, EtcdClient.DEFAULT_ATTEMPT_TIMEOUT)) {
       cluster.startAll();
       return new RollbackExperiment(cluster, cluster.getSender()).run(rolledBackCount);
     }

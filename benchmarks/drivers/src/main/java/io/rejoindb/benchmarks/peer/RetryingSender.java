@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * apply it twice, so that attempt stays in the history and a new value is written instead.
  */
 record RetryingSender(AttemptSender attempts) implements CommandSender {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Executor AFTER_BACKOFF =
       CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -44,6 +44,10 @@ record RetryingSender(AttemptSender attempts) implements CommandSender {
       return isWrite;
     }
 
+    boolean isExpired() {
+      return System.nanoTime() - deadlineNanos >= 0;
+    }
+
     byte[] getKey() {
       return command[1];
     }
@@ -57,7 +61,7 @@ record RetryingSender(AttemptSender attempts) implements CommandSender {
     }
 
     void failAttempt(Outcome outcome, String reason) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
+      if (isExpired()) {
         callback.onFailure(outcome, reason);
         return;
       }
