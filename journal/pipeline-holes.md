@@ -1,0 +1,37 @@
+# Holes in pipelines
+
+## Problem
+
+An overloaded 0.1.0 refused some writes of a pipeline and applied later ones. A final marker could land without
+its data, and the advised retry overwrote newer values. The same held behind an oversized request, a full token table,
+an unknown outcome, and a hold that timed out while the next request was half received.
+
+## Why the tests missed it
+
+The simulator had no connections. The audit had the very load, but asked only whether the applied writes kept their
+order and the refused ones were absent. A pipeline with a hole passes both, and no document promised more.
+With the new check and the load unchanged, 0.1.0 had 15 holes in 8 s, and the fix none.
+
+With twice the connections and a throttled quorum, in a throwaway patch, 0.1.0 had 130 holes. Two runs of the fix had none,
+with over 6,000 refusals each.
+
+## Options
+
+Each request has a number in its connection. The thread that refuses a write records the number, and execution
+checks it, so the rule holds under any scheduler. The hard part is when to accept writes again, since RESP does not mark a pipeline's end.
+
+| The refusal ends | Verdict |
+| --- | --- |
+| When the input buffer is empty | Refusing is faster than sending, so that happens in the middle of a pipeline |
+| With a command from the client | Stock clients would never send it |
+| Never: close the connection | Safe, but it turns clear refusals into unknown outcomes, which libraries send again |
+| After some silence | A client that retries at once is refused again, and for ever |
+| **After 100 ms of silence, with the error withheld until then** | Chosen. A client that waits for replies falls silent, and its retry is accepted. |
+
+Only the last was built. It has three exceptions:
+
+- A connection that many threads share is never silent. Its refusal ends after 500 ms spent between requests. A slow
+  producer that ignores replies looks the same, and can still get a hole.
+- `MOVED` is not withheld, or every handover would cost 100 ms. Later writes get `MOVED` anyway, unless this very
+  process becomes the leader while they are in transit.
+- The Java client promises no order between concurrent calls, so it opts out with `CLIENT CAPA independent-writes`, which 0.1.0 ignores.
