@@ -19,6 +19,8 @@ assemble_image() (
   cp ../rejoindb .
   cp -r ../scripts/find-jdk.sh ../scripts/jvm scripts/
   cp ../cli/target/lib/*.jar ../cli/target/rejoindb-cli-*.jar lib/
+  "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp '../cli/target/classes:../cli/target/lib/*' \
+    io.rejoindb.cli.image.Desugarer lib/rejoindb-*.jar
   # Extracted here once, instead of to /tmp at every start.
   cd lib/native
   "$JAVA_HOME/bin/jar" -xf ../rocksdbjni-*.jar librocksdbjni-linux64.so
