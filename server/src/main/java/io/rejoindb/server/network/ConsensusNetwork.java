@@ -1,5 +1,7 @@
 package io.rejoindb.server.network;
 
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -49,6 +51,7 @@ public final class ConsensusNetwork {
   private final AddressSources addressSources;
   private final Dialer dialer;
   private final Consumer<String> problemLog;
+  private final ReusingAllocator allocator = new ReusingAllocator();
   private final Map<UUID, Link> links = new HashMap<>();
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
@@ -72,6 +75,7 @@ public final class ConsensusNetwork {
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
+    eventLoop.terminationFuture().addListener(_ -> allocator.releaseBuffers());
     long intervalMillis = DeliveryMonitor.CHECK_INTERVAL_MILLIS;
     eventLoop.scheduleWithFixedDelay(
         this::checkLinks, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
@@ -197,6 +201,9 @@ public final class ConsensusNetwork {
       problemLog.accept("replacing the connection to " + remote + ", which delivers nothing");
     }
     DeliveryMonitor monitor = new DeliveryMonitor();
+    channel.config().setAllocator(allocator);
+    // FrameCodec writes the length prefix into the frame's own buffer.
+    channel.pipeline().remove(LengthFieldPrepender.class);
     channel.pipeline().addLast(new FrameHandler(link, monitor));
     link.addChannel(channel, monitor, dialedAddress);
     link.sendCoreList(coreList);
@@ -262,7 +269,7 @@ public final class ConsensusNetwork {
     recipient.flush();
   }
 
-  private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class FrameHandler extends ChannelInboundHandlerAdapter {
     private final Link link;
     private final DeliveryMonitor monitor;
 
@@ -272,9 +279,15 @@ public final class ConsensusNetwork {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf input = (ByteBuf) message;
+      Frame frame;
+      try {
+        frame = FrameCodec.decode(input);
+      } finally {
+        input.release();
+      }
       if (link.isConnected()) {
-        Frame frame = FrameCodec.decode(input);
         monitor.recordReadFrame(frame instanceof Frame.Pong || frame instanceof Frame.AddressList);
         handleFrame(link, context.channel(), frame);
       }

@@ -20,7 +20,6 @@ final class FrameCodec {
   private static final byte CORE_MESSAGE = 2;
   private static final byte PING = 3;
   private static final byte PONG = 4;
-  private static final int MESSAGE_HEADER_LENGTH = 1 + 2 * Integer.BYTES;
 
   private FrameCodec() {}
 
@@ -33,13 +32,23 @@ final class FrameCodec {
     };
   }
 
+  /** Returns {@code frame} after a 32-bit length prefix. */
   static ByteBuf encode(Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
+    ByteBuf output = encodeFields(frame, protocol, allocator);
+    return output.setInt(0, output.readableBytes() - Integer.BYTES);
+  }
+
+  private static ByteBuf allocateFrame(ByteBufAllocator allocator, byte type, int fieldBytes) {
+    return allocator.ioBuffer(Integer.BYTES + 1 + fieldBytes).writerIndex(Integer.BYTES).writeByte(type);
+  }
+
+  private static ByteBuf encodeFields(Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
     return switch (frame) {
       case Frame.CoreMessage message -> encodeMessage(message, protocol, allocator);
-      case Frame.Ping _ -> allocator.ioBuffer(1).writeByte(PING);
-      case Frame.Pong _ -> allocator.ioBuffer(1).writeByte(PONG);
+      case Frame.Ping _ -> allocateFrame(allocator, PING, 0);
+      case Frame.Pong _ -> allocateFrame(allocator, PONG, 0);
       case Frame.CoreList list -> {
-        ByteBuf output = allocator.ioBuffer().writeByte(CORE_LIST).writeLong(list.version());
+        ByteBuf output = allocateFrame(allocator, CORE_LIST, 0).writeLong(list.version());
         for (HostedCore core : list.cores()) {
           output.writeInt(core.number()).writeInt(core.group().value());
           WireFields.writeName(output, core.peer().name());
@@ -48,7 +57,7 @@ final class FrameCodec {
         yield output;
       }
       case Frame.AddressList list -> {
-        ByteBuf output = allocator.ioBuffer().writeByte(ADDRESS_LIST);
+        ByteBuf output = allocateFrame(allocator, ADDRESS_LIST, 0);
         for (MemberAddress member : list.addresses()) {
           WireFields.writeName(output, member.name());
           WireFields.writeAddress(output, member.address());
@@ -64,7 +73,7 @@ final class FrameCodec {
     return switch (type) {
       case CORE_MESSAGE ->
           new Frame.CoreMessage(
-              input.readInt(), input.readInt(), MessageCodec.decode(input.nioBuffer()));
+              input.readInt(), input.readInt(), MessageCodec.decode(input.internalNioBuffer(input.readerIndex(), input.readableBytes())));
       case CORE_LIST -> new Frame.CoreList(input.readLong(), readList(input, FrameCodec::readCore));
       case ADDRESS_LIST -> new Frame.AddressList(readList(input, FrameCodec::readMemberAddress));
       case PING -> new Frame.Ping();
@@ -77,14 +86,13 @@ final class FrameCodec {
   private static ByteBuf encodeMessage(
       Frame.CoreMessage message, PeerProtocol protocol, ByteBufAllocator allocator) {
     int envelopeLength = MessageCodec.getEncodedSize(message.envelope(), protocol);
-    ByteBuf output = allocator.ioBuffer(MESSAGE_HEADER_LENGTH + envelopeLength);
-    output.writeByte(CORE_MESSAGE);
+    ByteBuf output = allocateFrame(allocator, CORE_MESSAGE, 2 * Integer.BYTES + envelopeLength);
     output.writeInt(message.senderNumber()).writeInt(message.recipientNumber());
     MessageCodec.encode(
         message.envelope(),
         protocol,
-        output.internalNioBuffer(MESSAGE_HEADER_LENGTH, envelopeLength));
-    return output.writerIndex(MESSAGE_HEADER_LENGTH + envelopeLength);
+        output.internalNioBuffer(output.writerIndex(), envelopeLength));
+    return output.writerIndex(output.writerIndex() + envelopeLength);
   }
 
   private static HostedCore readCore(ByteBuf input) {

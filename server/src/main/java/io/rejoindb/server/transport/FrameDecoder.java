@@ -16,6 +16,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
     this.maxFrameLength = maxFrameLength;
   }
 
+  /** Passes on a read of exactly one frame without cumulating or slicing it. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    ByteBuf input = (ByteBuf) message;
+    int frameLength = input.readableBytes() - Integer.BYTES;
+    if (actualReadableBytes() == 0
+        && frameLength >= 0
+        && frameLength <= maxFrameLength
+        && frameLength == input.getInt(input.readerIndex())) {
+      context.fireChannelRead(input.skipBytes(Integer.BYTES));
+    } else {
+      super.channelRead(context, input);
+    }
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
     if (input.readableBytes() < Integer.BYTES) {

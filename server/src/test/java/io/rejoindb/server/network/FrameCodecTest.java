@@ -72,6 +72,7 @@ class FrameCodecTest {
 
   private static byte[] encodeFrame(Frame frame) {
     ByteBuf encoded = FrameCodec.encode(frame, PeerProtocol.LATEST, ByteBufAllocator.DEFAULT);
+    assertThat(encoded.readInt()).isEqualTo(encoded.readableBytes());
     byte[] bytes = ByteBufUtil.getBytes(encoded);
     encoded.release();
     return bytes;
