@@ -28,7 +28,7 @@ public final class GossipAgent implements OutsideWatermarks {
   static final int READ_TIMEOUT_SECONDS = 30;
 
   /** Lets the first link deliver the views, which would otherwise arrive once on every link. */
-  private static final Duration DIAL_INTERVAL = Duration.ofMillis(100);
+  private static final long DIAL_INTERVAL_MILLIS = 100;
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
@@ -68,7 +68,7 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Dials the neighbors. */
   public void start() {
     for (int index = 0; index < outboundLinks.size(); index++) {
-      host.schedule(DIAL_INTERVAL.multipliedBy(index), outboundLinks.get(index)::connect);
+      host.schedule(Duration.ofMillis(DIAL_INTERVAL_MILLIS * index), outboundLinks.get(index)::connect);
     }
     host.schedule(TICK_INTERVAL, this::runTick);
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.storage.disk.NiceValues;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
@@ -24,10 +25,9 @@ final class ThreadPriorities {
   private static final Map<String, Integer> NICE_VALUES =
       Map.of("C2 CompilerThre", 10, "rocksdb:low", 5);
 
-  /** Linking the system call would otherwise delay the rejoin. */
+  /** Reading the threads' status would otherwise delay the rejoin. */
   private static final Duration START_DELAY = Duration.ofMillis(300);
 
-  private static final int PRIO_PROCESS = 0;
 
   private ThreadPriorities() {}
 
@@ -38,7 +38,7 @@ final class ThreadPriorities {
           try {
             Thread.sleep(START_DELAY);
             lowerPriorities();
-          } catch (Throwable failure) {
+          } catch (IOException | InterruptedException | RuntimeException failure) {
             LoggerFactory.getLogger(ThreadPriorities.class)
                 .warn("Cannot lower the priority of background threads", failure);
           }
@@ -47,19 +47,13 @@ final class ThreadPriorities {
   }
 
   /** Lowers the priority of the background threads that exist now. It never raises one. */
-  static void lowerPriorities() throws Throwable {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle setPriority =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("setpriority"),
-            FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+  static void lowerPriorities() throws IOException {
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path task : tasks) {
         ThreadStatus status = readStatus(task);
         int niceValue = NICE_VALUES.getOrDefault(status.name(), Integer.MIN_VALUE);
         if (niceValue > status.niceValue()) {
-          setPriority.invokeExact(
-              PRIO_PROCESS, Integer.parseInt(task.toFile().getName()), niceValue);
+          NiceValues.setNiceValue(Integer.parseInt(task.toFile().getName()), niceValue);
         }
       }
     }

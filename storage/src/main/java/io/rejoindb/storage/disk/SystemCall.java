@@ -35,6 +35,7 @@ enum SystemCall {
   MKDIR,
   RENAME,
   UMASK,
+  SETPRIORITY,
   STRERROR;
 
   static final int EWOULDBLOCK = 11;
@@ -95,8 +96,7 @@ enum SystemCall {
 
   /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
   long call(long first, long second, long third, long fourth) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+    MemorySegment state = Downcall.CALL_STATE.get();
       while (true) {
         long register = Downcall.invoke(address, state, first, second, third, fourth);
         long result = this == LSEEK || this == STRERROR ? register : (int) register;
@@ -109,13 +109,15 @@ enum SystemCall {
           return -errno;
         }
       }
-    }
   }
 
   /** Linking a signature costs tens of milliseconds at start-up, so all functions share one. */
   private static final class Downcall {
     static final long ERRNO_OFFSET =
         Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
+
+    static final ThreadLocal<MemorySegment> CALL_STATE =
+        ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
 
     private static final MethodHandle HANDLE =
         Linker.nativeLinker()
@@ -127,8 +129,7 @@ enum SystemCall {
     static long findFunction(String name) {
       long dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym").address();
       try (Arena arena = Arena.ofConfined()) {
-        MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
-        return invoke(dlsym, state, 0, arena.allocateFrom(name).address(), 0, 0);
+        return invoke(dlsym, CALL_STATE.get(), 0, arena.allocateFrom(name).address(), 0, 0);
       }
     }
 
