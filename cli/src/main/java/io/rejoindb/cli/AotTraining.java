@@ -1,5 +1,7 @@
 package io.rejoindb.cli;
 
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.testbed.cluster.Launcher;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -40,7 +42,8 @@ import java.util.concurrent.FutureTask;
 final class AotTraining {
   private static final ClusterLayout LAYOUT = new ClusterLayout("training", 1, 3, 1);
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration LOAD_DURATION = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final long RESTART_COMMIT_INDEX = 300;
 
   private record Member(ServerProcess process, Thread thread) {}
 
@@ -71,21 +74,44 @@ final class AotTraining {
     startMembers();
     ClusterInitializer.initialize(admin, new Poller(STEP_TIMEOUT, _ -> {}));
     admin.waitUntilHealthy(STEP_TIMEOUT);
-    try (RejoinClient client = ClusterClients.createBuilder(config, null).build();
-        CheckedLoad load =
-            CheckedLoad.start(
-                client,
-                LAYOUT,
-                LoadOptions.builder().rates(500, 2_000).build(),
-                directory.resolve("history"))) {
-      Thread.sleep(LOAD_DURATION);
-      restartMembers(List.of(requireNonNull(admin.getStatus().groups().getFirst().leader())));
-      System.out.println(load.finishWithoutCheck().toText());
-    }
+    restartLeaderUnderLoad();
     restartMembers(LAYOUT.getAllProcesses());
     RootCommand.createCommandLine().execute("status", "--config", config.getFile().toString());
     requestMetrics();
     stopMembers(LAYOUT.getAllProcesses());
+  }
+
+  /** The generator has its own JVM, so that the cache has neither its classes nor its profiles. */
+  private void restartLeaderUnderLoad() throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Launcher.getCurrent().script().toString(),
+                "bench",
+                "--config=" + config.getFile(),
+                "--directory=" + directory,
+                "--history=" + directory.resolve("history"),
+                "--no-check",
+                "--keys-per-group=100",
+                "--warm-up=0s",
+                "--duration=3s",
+                "--writes-per-second=500",
+                "--reads-per-second=2000")
+            .inheritIO();
+    builder.environment().put("REJOINDB_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+    Process generator = builder.start();
+    try {
+      GroupStatus status;
+      do {
+        Thread.sleep(POLL_INTERVAL);
+        status = admin.waitUntilHealthy(STEP_TIMEOUT).groups().getFirst();
+      } while (generator.isAlive() && status.commitIndex().value() < RESTART_COMMIT_INDEX);
+      restartMembers(List.of(requireNonNull(status.leader())));
+      if (generator.waitFor() != 0) {
+        throw new IOException("bench exited with " + generator.exitValue());
+      }
+    } finally {
+      generator.destroyForcibly();
+    }
   }
 
   private void requestMetrics() throws IOException {
