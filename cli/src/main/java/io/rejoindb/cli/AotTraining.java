@@ -37,7 +37,7 @@ import java.util.concurrent.FutureTask;
 
 /**
  * Takes a group of three and a witness, all in this JVM, through a first start, load, a restart of
- * the leader and a cold restart, so that the AOT cache holds the classes and profiles of each.
+ * the leader, a cold restart and a start with TLS, so that the AOT cache holds the classes and profiles of each.
  */
 final class AotTraining {
   private static final ClusterLayout LAYOUT = new ClusterLayout("training", 1, 3, 1);
@@ -49,31 +49,42 @@ final class AotTraining {
 
   private final Path directory;
   private final ClusterConfig config;
-  private final AdminClient admin;
   private final Map<MemberName, Member> members = new HashMap<>();
 
-  private AotTraining(Path directory, ClusterConfig config) {
+  private AotTraining(Path directory, PortRange ports, Map<String, Object> settings) throws IOException {
     this.directory = directory;
-    this.config = config;
-    this.admin = AdminClient.open(config);
+    this.config = ConfigCreator.createCluster(directory, LAYOUT, ConfigCreator.assignLoopbackAddresses(LAYOUT, ports.getBasePort()), settings);
   }
 
   /** Runs the workload, with all its files in {@code directory}. */
   static void runWorkload(Path directory) throws IOException, InterruptedException {
+    ServerMain.prepareJvm(MemberKind.DATA);
     try (PortRange ports =
         PortRange.reserve(LAYOUT.getAllProcesses().size() * Ports.PORTS_PER_PROCESS)) {
-      new AotTraining(
-              directory, ConfigCreator.createCluster(directory, LAYOUT, ports.getBasePort()))
-          .runSteps();
+      new AotTraining(directory.resolve("plain"), ports, Map.of()).runSteps();
+      new AotTraining(directory.resolve("tls"), ports, Map.of("tls.enabled", true)).runTlsSteps();
     }
   }
 
-  private void runSteps() throws IOException, InterruptedException {
-    ServerMain.prepareJvm(MemberKind.DATA);
-    LeaderWarmUp.run();
+  private void runTlsSteps() throws IOException, InterruptedException {
+    TrainingCertificate.writeFiles(config.findTlsFiles().orElseThrow());
+    initializeCluster();
+    stopMembers(LAYOUT.getAllProcesses());
+  }
+
+  private void initializeCluster() throws IOException {
     startMembers();
-    ClusterInitializer.initialize(admin, new Poller(STEP_TIMEOUT, _ -> {}));
-    admin.waitUntilHealthy(STEP_TIMEOUT);
+    ClusterInitializer.initialize(AdminClient.open(config), new Poller(STEP_TIMEOUT, _ -> {}));
+    waitUntilHealthy();
+  }
+
+  private GroupStatus waitUntilHealthy() {
+    return AdminClient.open(config).waitUntilHealthy(STEP_TIMEOUT).groups().getFirst();
+  }
+
+  private void runSteps() throws IOException, InterruptedException {
+    LeaderWarmUp.run();
+    initializeCluster();
     restartLeaderUnderLoad();
     restartMembers(LAYOUT.getAllProcesses());
     RootCommand.createCommandLine().execute("status", "--config", config.getFile().toString());
@@ -103,7 +114,7 @@ final class AotTraining {
       GroupStatus status;
       do {
         Thread.sleep(POLL_INTERVAL);
-        status = admin.waitUntilHealthy(STEP_TIMEOUT).groups().getFirst();
+        status = waitUntilHealthy();
       } while (generator.isAlive() && status.commitIndex().value() < RESTART_COMMIT_INDEX);
       restartMembers(List.of(requireNonNull(status.leader())));
       if (generator.waitFor() != 0) {
@@ -125,7 +136,7 @@ final class AotTraining {
   private void restartMembers(List<MemberName> names) throws IOException, InterruptedException {
     stopMembers(names);
     startMembers();
-    admin.waitUntilHealthy(STEP_TIMEOUT);
+    waitUntilHealthy();
   }
 
   private void startMembers() throws IOException {
