@@ -72,9 +72,18 @@ class Group:
         for setting in self.options.setting:
             table, _, line = setting.partition(".")
             self.config_path.write_text(self.config_path.read_text().replace(f"[{table}]", f"[{table}]\n{line}"))
+        if "tls.enabled=true" in self.options.setting:
+            self.create_certificate()
         self.members += [Member(self, "replica", f"cost-0-{index}") for index in range(5)]
         self.members.append(Member(self, "witness", "cost-witness-0"))
         self.run_tool("init", "--config", self.config_path)
+
+    def create_certificate(self):
+        tls_directory = self.directory / "tls"
+        tls_directory.mkdir()
+        subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=cost -addext subjectAltName=IP:127.0.0.1"
+                       " -keyout tls.key -out tls.crt".split(), cwd=tls_directory, check=True, capture_output=True)
+        (tls_directory / "ca.crt").symlink_to("tls.crt")
 
     def run_tool(self, *arguments):
         return subprocess.run([self.options.launcher, *arguments], check=True, stdout=subprocess.PIPE,
