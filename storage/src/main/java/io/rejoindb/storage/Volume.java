@@ -1,6 +1,5 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.storage.disk.AsyncWriter;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.DurableState;
@@ -61,7 +60,6 @@ public final class Volume implements ImageProvider, Closeable {
   private volatile OpenData data;
   private volatile @Nullable LogSummary stagedSummary;
   private volatile GroupFormat stagedFormat = GroupFormat.INITIAL;
-  private volatile GroupFormat appendedFormat = GroupFormat.INITIAL;
   private boolean closed;
 
   private Volume(
@@ -140,20 +138,9 @@ public final class Volume implements ImageProvider, Closeable {
     root.saveState(state);
   }
 
-  /** See {@link Log#trySubmit}. */
-  public boolean trySubmit(List<LogEntry> entries, AsyncWriter writer) {
-    return appendedFormat.isAtLeast(stores.readFormat(entries)) && data.log().trySubmit(entries, writer);
-  }
-
-  /** See {@link Log#finishAppend}. */
-  public void finishAppend(List<LogEntry> entries, AsyncWriter writer) {
-    data.log().finishAppend(entries, writer);
-  }
-
   /** See {@link Log#append}. */
   public void appendEntries(List<LogEntry> entries) throws IOException {
     root.raiseFormat(stores.readFormat(entries));
-    appendedFormat = stores.readFormat(entries);
     data.log().append(entries);
   }
 

@@ -158,10 +158,6 @@ final class DataMember implements Member {
             new StorageEvents(
                 node, base -> newCore.submitEvent(replica -> replica.onLogCompacted(base))));
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
-    // An experiment, which is off because io_submit can block: journal/async-log-writes.md.
-    if (Boolean.getBoolean("rejoindb.aio")) {
-      storage.enableAsyncWrites(node.getEventLoop());
-    }
     core = newCore;
     latestStorage = storage;
     newCore.start(state, log, storage, gossip, spreadCache);

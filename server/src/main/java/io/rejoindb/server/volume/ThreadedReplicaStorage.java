@@ -1,6 +1,5 @@
 package io.rejoindb.server.volume;
 
-import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -38,7 +37,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final ExecutorService maintainer = BackgroundThreads.createExecutor("log-maintenance", 1);
   private final AtomicBoolean maintenancePending = new AtomicBoolean();
   private final AtomicInteger pendingApplyCount = new AtomicInteger();
-  private final LoopLogWriter writer;
+  private final MergingWorker writer;
   private final MergingWorker applier;
   private final ImageDownloader downloader;
   private final ImageServer imageServer;
@@ -73,8 +72,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.downloader = new ImageDownloader(volume, supervisor, imageConnector);
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
     this.writer =
-        new LoopLogWriter(volume, supervisor, new MergingWorker(
-            "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace));
+        new MergingWorker(
+            "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace);
     this.applier =
         new MergingWorker(
             "applier",
@@ -89,11 +88,6 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   /** Returns the server of this volume's images, which is closed with this storage. */
   public ImageServer getImageServer() {
     return imageServer;
-  }
-
-  /** Submits small appends from {@code loop}, the core's. See journal/async-log-writes.md. */
-  public void enableAsyncWrites(EventLoop loop) {
-    writer.enableAsyncWrites(loop);
   }
 
   public StorageMetrics getMetrics() {

@@ -54,10 +54,6 @@ final class LocalFile implements DiskFile {
     return new LocalFile((int) SystemCall.checkResult(result, name), name);
   }
 
-  int getDescriptor() {
-    return descriptor;
-  }
-
   static boolean allowsDirectReads(Path path) {
     int result = SystemCall.openPath(path, O_RDONLY | O_DIRECT);
     return result >= 0 && SystemCall.CLOSE.call(result, 0) == 0;

@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.AsyncWriter;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -109,22 +108,6 @@ public final class Log extends LogReader implements Closeable {
       batchOffsets.record(writer.getId(), entries, offset);
       publishEntries(entries);
     }
-  }
-
-  /** Starts an append that needs no new segment, or returns false. */
-  public boolean trySubmit(List<LogEntry> entries, AsyncWriter asyncWriter) {
-    if (entries.isEmpty() || getRange().lastIndex().isAtLeast(entries.getFirst().index())) {
-      return false;
-    }
-    getRange().append(entries);
-    return writer.trySubmit(new Batch(null, entries), asyncWriter);
-  }
-
-  /** Publishes the entries of {@link #trySubmit}, which are now durable. */
-  public void finishAppend(List<LogEntry> entries, AsyncWriter asyncWriter) {
-    batchOffsets.record(writer.getId(), entries, writer.getOffset());
-    writer.finishAppend(asyncWriter);
-    publishEntries(entries);
   }
 
   /**

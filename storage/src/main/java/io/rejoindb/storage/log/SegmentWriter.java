@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.AsyncWriter;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.storage.disk.Checksums;
 import io.rejoindb.storage.disk.Disk;
@@ -75,30 +74,13 @@ final class SegmentWriter implements Closeable {
   /** Writes and syncs {@code batch}, whose {@code batchBytes} fit in the file. */
   void append(Batch batch, int batchBytes) throws IOException {
     ByteBuffer buffer = getBuffer(batchBytes);
-    encodeBatch(batch, buffer);
-    file.write(buffer.position(0), offset);
-    file.sync();
-    offset += batchBytes;
-  }
-
-  boolean trySubmit(Batch batch, AsyncWriter writer) {
-    int batchBytes = computeBatchBytes(batch);
-    if (batchBytes > AsyncWriter.MAX_WRITE_BYTES || offset + batchBytes > sizeBytes) {
-      return false;
-    }
-    encodeBatch(batch, writer.getBuffer().clear().limit(batchBytes));
-    return writer.trySubmit(file, offset);
-  }
-
-  void finishAppend(AsyncWriter writer) {
-    offset += writer.getBuffer().limit();
-  }
-
-  private void encodeBatch(Batch batch, ByteBuffer buffer) {
     Encoder.encode(batch, Batch::write, buffer.position(BatchHeader.SIZE));
     ByteBuffer payload = buffer.slice(BatchHeader.SIZE, buffer.position() - BatchHeader.SIZE);
     new BatchHeader(payload.remaining(), Checksums.compute(payload)).write(buffer, id, offset);
     buffer.put(padding, 0, buffer.remaining());
+    file.write(buffer.position(0), offset);
+    file.sync();
+    offset += batchBytes;
   }
 
   @Override
