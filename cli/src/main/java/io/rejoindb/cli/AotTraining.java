@@ -1,7 +1,5 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.admin.status.GroupStatus;
-import io.rejoindb.testbed.cluster.Launcher;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -9,7 +7,7 @@ import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.ClusterInitializer;
 import io.rejoindb.admin.protocol.Endpoints;
-import io.rejoindb.client.RejoinClient;
+import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -22,10 +20,8 @@ import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.lifecycle.ServerProcess;
 import io.rejoindb.server.warmup.LeaderWarmUp;
+import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.PortRange;
-import io.rejoindb.testbed.load.CheckedLoad;
-import io.rejoindb.testbed.load.ClusterClients;
-import io.rejoindb.testbed.load.LoadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +33,8 @@ import java.util.concurrent.FutureTask;
 
 /**
  * Takes a group of three and a witness, all in this JVM, through a first start, load, a restart of
- * the leader, a cold restart and a start with TLS, so that the AOT cache holds the classes and profiles of each.
+ * the leader, a cold restart and a start with TLS, so that the AOT cache holds the classes and
+ * profiles of each.
  */
 final class AotTraining {
   private static final ClusterLayout LAYOUT = new ClusterLayout("training", 1, 3, 1);
@@ -51,9 +48,15 @@ final class AotTraining {
   private final ClusterConfig config;
   private final Map<MemberName, Member> members = new HashMap<>();
 
-  private AotTraining(Path directory, PortRange ports, Map<String, Object> settings) throws IOException {
+  private AotTraining(Path directory, PortRange ports, Map<String, Object> settings)
+      throws IOException {
     this.directory = directory;
-    this.config = ConfigCreator.createCluster(directory, LAYOUT, ConfigCreator.assignLoopbackAddresses(LAYOUT, ports.getBasePort()), settings);
+    this.config =
+        ConfigCreator.createCluster(
+            directory,
+            LAYOUT,
+            ConfigCreator.assignLoopbackAddresses(LAYOUT, ports.getBasePort()),
+            settings);
   }
 
   /** Runs the workload, with all its files in {@code directory}. */

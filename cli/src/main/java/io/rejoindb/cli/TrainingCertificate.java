@@ -21,7 +21,8 @@ final class TrainingCertificate {
   private TrainingCertificate() {}
 
   static void writeFiles(TlsFiles files) throws IOException, InterruptedException {
-    Path keyStoreFile = Files.createDirectories(files.caFile().resolveSibling("")).resolve("keystore.p12");
+    Path keyStoreFile =
+        Files.createDirectories(files.caFile().resolveSibling("")).resolve("keystore.p12");
     runKeytool(keyStoreFile);
     try {
       char[] password = KEY_STORE_PASSWORD.toCharArray();
@@ -29,7 +30,8 @@ final class TrainingCertificate {
       byte[] certificate = keyStore.getCertificate(ALIAS).getEncoded();
       writePem(files.caFile(), "CERTIFICATE", certificate);
       writePem(files.certificateFile(), "CERTIFICATE", certificate);
-      writePem(files.privateKeyFile(), "PRIVATE KEY", keyStore.getKey(ALIAS, password).getEncoded());
+      writePem(
+          files.privateKeyFile(), "PRIVATE KEY", keyStore.getKey(ALIAS, password).getEncoded());
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot read " + keyStoreFile, failure);
     }
@@ -38,7 +40,14 @@ final class TrainingCertificate {
   private static void runKeytool(Path keyStoreFile) throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(KEYTOOL_OPTIONS.split(" ", -1)));
     command.addFirst(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    command.addAll(List.of("-alias", ALIAS, "-storepass", KEY_STORE_PASSWORD, "-keystore", keyStoreFile.toString()));
+    command.addAll(
+        List.of(
+            "-alias",
+            ALIAS,
+            "-storepass",
+            KEY_STORE_PASSWORD,
+            "-keystore",
+            keyStoreFile.toString()));
     int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
     if (exitCode != 0) {
       throw new IOException(command.getFirst() + " exited with " + exitCode);
@@ -47,6 +56,9 @@ final class TrainingCertificate {
 
   private static void writePem(Path file, String label, byte[] bytes) throws IOException {
     String body = Base64.getMimeEncoder().encodeToString(bytes);
-    TextFiles.replaceFile(file, "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label), TextFiles.OWNER_ONLY);
+    TextFiles.replaceFile(
+        file,
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label),
+        TextFiles.OWNER_ONLY);
   }
 }

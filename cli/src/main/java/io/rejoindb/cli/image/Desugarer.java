@@ -1,7 +1,5 @@
 package io.rejoindb.cli.image;
 
-import java.lang.classfile.constantpool.InvokeDynamicEntry;
-import java.util.stream.StreamSupport;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -14,6 +12,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
+import java.lang.classfile.constantpool.InvokeDynamicEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,15 +73,17 @@ public final class Desugarer {
   static byte[] desugarClass(byte[] classFile) {
     ClassModel model = CLASS_FILES.parse(classFile);
     if (StreamSupport.stream(model.constantPool().spliterator(), false)
-        .noneMatch(entry -> entry instanceof InvokeDynamicEntry call && findBody(InvokeDynamicInstruction.of(call)) != null)) {
+        .noneMatch(entry ->
+            entry instanceof InvokeDynamicEntry call
+                && findBody(InvokeDynamicInstruction.of(call)) != null)) {
       return classFile;
     }
     Desugarer desugarer = new Desugarer(model);
     byte[] result =
         CLASS_FILES.transformClass(
-                model,
-                ClassTransform.transformingMethodBodies(desugarer::rewriteElement)
-                    .andThen(ClassTransform.endHandler(desugarer::addMethods)));
+            model,
+            ClassTransform.transformingMethodBodies(desugarer::rewriteElement)
+                .andThen(ClassTransform.endHandler(desugarer::addMethods)));
     List<VerifyError> errors = CLASS_FILES.verify(result);
     if (!errors.isEmpty()) {
       throw errors.getFirst();
@@ -90,15 +92,17 @@ public final class Desugarer {
   }
 
   private void rewriteElement(CodeBuilder code, CodeElement element) {
-    if (element instanceof InvokeDynamicInstruction call
-        && findBody(call) instanceof Consumer<CodeBuilder> body) {
-      String name = call.name().stringValue() + "$desugared$" + addedMethods.size();
-      addedMethods.add(new StaticMethod(name, call.typeSymbol(), body));
-      boolean isInterface = (model.flags().flagsMask() & ClassFile.ACC_INTERFACE) != 0;
-      code.invokestatic(model.thisClass().asSymbol(), name, call.typeSymbol(), isInterface);
-    } else {
+    InvokeDynamicInstruction call =
+        element instanceof InvokeDynamicInstruction dynamic ? dynamic : null;
+    Consumer<CodeBuilder> body = call == null ? null : findBody(call);
+    if (call == null || body == null) {
       code.with(element);
+      return;
     }
+    String name = call.name().stringValue() + "$desugared$" + addedMethods.size();
+    addedMethods.add(new StaticMethod(name, call.typeSymbol(), body));
+    boolean isInterface = (model.flags().flagsMask() & ClassFile.ACC_INTERFACE) != 0;
+    code.invokestatic(model.thisClass().asSymbol(), name, call.typeSymbol(), isInterface);
   }
 
   private void addMethods(ClassBuilder builder) {

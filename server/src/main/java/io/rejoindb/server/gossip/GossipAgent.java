@@ -68,7 +68,8 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Dials the neighbors. */
   public void start() {
     for (int index = 0; index < outboundLinks.size(); index++) {
-      host.schedule(Duration.ofMillis(DIAL_INTERVAL_MILLIS * index), outboundLinks.get(index)::connect);
+      host.schedule(
+          Duration.ofMillis(DIAL_INTERVAL_MILLIS * index), outboundLinks.get(index)::connect);
     }
     host.schedule(TICK_INTERVAL, this::runTick);
   }

@@ -1,12 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.storage.disk.NiceValues;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +22,6 @@ final class ThreadPriorities {
 
   /** Reading the threads' status would otherwise delay the rejoin. */
   private static final Duration START_DELAY = Duration.ofMillis(300);
-
 
   private ThreadPriorities() {}
 

@@ -1,13 +1,12 @@
 package io.rejoindb.server.network;
 
-import io.netty.handler.codec.LengthFieldPrepender;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldPrepender;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;

@@ -39,10 +39,14 @@ final class FrameCodec {
   }
 
   private static ByteBuf allocateFrame(ByteBufAllocator allocator, byte type, int fieldBytes) {
-    return allocator.ioBuffer(Integer.BYTES + 1 + fieldBytes).writerIndex(Integer.BYTES).writeByte(type);
+    return allocator
+        .ioBuffer(Integer.BYTES + 1 + fieldBytes)
+        .writerIndex(Integer.BYTES)
+        .writeByte(type);
   }
 
-  private static ByteBuf encodeFields(Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
+  private static ByteBuf encodeFields(
+      Frame frame, PeerProtocol protocol, ByteBufAllocator allocator) {
     return switch (frame) {
       case Frame.CoreMessage message -> encodeMessage(message, protocol, allocator);
       case Frame.Ping _ -> allocateFrame(allocator, PING, 0);
@@ -73,7 +77,10 @@ final class FrameCodec {
     return switch (type) {
       case CORE_MESSAGE ->
           new Frame.CoreMessage(
-              input.readInt(), input.readInt(), MessageCodec.decode(input.internalNioBuffer(input.readerIndex(), input.readableBytes())));
+              input.readInt(),
+              input.readInt(),
+              MessageCodec.decode(
+                  input.internalNioBuffer(input.readerIndex(), input.readableBytes())));
       case CORE_LIST -> new Frame.CoreList(input.readLong(), readList(input, FrameCodec::readCore));
       case ADDRESS_LIST -> new Frame.AddressList(readList(input, FrameCodec::readMemberAddress));
       case PING -> new Frame.Ping();

@@ -97,18 +97,18 @@ enum SystemCall {
   /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
   long call(long first, long second, long third, long fourth) {
     MemorySegment state = Downcall.CALL_STATE.get();
-      while (true) {
-        long register = Downcall.invoke(address, state, first, second, third, fourth);
-        long result = this == LSEEK || this == STRERROR ? register : (int) register;
-        if (result != -1) {
-          return result;
-        }
-        int errno = state.get(JAVA_INT, Downcall.ERRNO_OFFSET);
-        // An interrupted close has released its descriptor.
-        if (errno != EINTR || this == CLOSE) {
-          return -errno;
-        }
+    while (true) {
+      long register = Downcall.invoke(address, state, first, second, third, fourth);
+      long result = this == LSEEK || this == STRERROR ? register : (int) register;
+      if (result != -1) {
+        return result;
       }
+      int errno = state.get(JAVA_INT, Downcall.ERRNO_OFFSET);
+      // An interrupted close has released its descriptor.
+      if (errno != EINTR || this == CLOSE) {
+        return -errno;
+      }
+    }
   }
 
   /** Linking a signature costs tens of milliseconds at start-up, so all functions share one. */
