@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Draws standard commands on a few keys of one slot, with valid and invalid arguments. */
 final class CommandGenerator {
@@ -149,6 +150,13 @@ final class CommandGenerator {
       words.removeLast();
     }
     return String.join(" ", words);
+  }
+
+  /** Returns one command, or in a third of the calls up to 12. */
+  List<String> drawTransaction() {
+    return Stream.generate(this::drawCommand)
+        .limit(random.nextInt(3) == 0 ? random.nextInt(2, 13) : 1)
+        .toList();
   }
 
   private void expandTemplate(String template, List<String> words, boolean allowsOptional) {

@@ -131,7 +131,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
       case Reply.Null _ -> "nil";
       case Reply.Array array -> formatElements(array.elements(), "[", "]");
       case Reply.Map map -> formatElements(map.keysAndValues(), "{", "}");
-      case Reply.EncodedMap map -> format(TokenResult.of(0, map).decodeReply());
+      case Reply.EncodedMap map -> format(TokenResult.of(0, 0, map).decodeReply());
       default -> reply.toString();
     };
   }

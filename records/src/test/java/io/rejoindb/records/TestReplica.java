@@ -20,6 +20,7 @@ import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowSnapshot;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.storage.StateStore;
@@ -39,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A record service on a real store, with a stand-in for the core that a test can hold up. */
@@ -149,6 +151,12 @@ final class TestReplica implements ServingPort, AutoCloseable {
     store.checkpoint("copy");
     store.close();
     store = service.getStoreFactory().open(disk, "copy");
+  }
+
+  synchronized <T> T readSnapshot(Function<RowReader, T> reader) {
+    try (RowSnapshot snapshot = requireNonNull(((RocksStateStore) store).tryOpenSnapshot())) {
+      return reader.apply(snapshot);
+    }
   }
 
   synchronized int countRows(RowFamily family) {

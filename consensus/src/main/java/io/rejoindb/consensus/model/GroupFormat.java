@@ -15,8 +15,11 @@ public record GroupFormat(int number) {
   /** The layout and the token window are replicated, and a volume's identity has the format. */
   public static final GroupFormat GROUP_SETTINGS = new GroupFormat(3);
 
+  /** Chunks and token results name their slot, and an entry yields its logical changes. */
+  public static final GroupFormat SLOT_TAGS = new GroupFormat(4);
+
   /** The highest format that this build supports. It supports all lower ones too. */
-  public static final GroupFormat LATEST = GROUP_SETTINGS;
+  public static final GroupFormat LATEST = SLOT_TAGS;
 
   /** Returns whether this build supports the format with {@code number}. */
   public static boolean isSupported(int number) {

@@ -61,19 +61,13 @@ final class HashScanCommands {
     return Replies.ofScanPage(page.nextCursor(), elements);
   }
 
-  static boolean repliesWithPairs(Arguments arguments) {
-    return arguments.commandName().equals(HRANDFIELD)
-        && arguments.getCount() == 4
-        && arguments.getKeyword(3).equals("WITHVALUES");
-  }
-
   private static Reply executeHrandfield(KeyspaceReader keyspace, Arguments arguments) {
     if (arguments.getCount() == 2) {
       List<HashField> fields = pickFields(keyspace, arguments.getKey(), 1);
       return fields.isEmpty() ? Reply.NULL : Reply.bulk(fields.getFirst().name());
     }
     long count = arguments.getLong(2);
-    boolean withValues = repliesWithPairs(arguments);
+    boolean withValues = arguments.getCount() == 4 && arguments.getKeyword(3).equals("WITHVALUES");
     if (arguments.getCount() > 3 && !withValues) {
       throw Arguments.createSyntaxError();
     }

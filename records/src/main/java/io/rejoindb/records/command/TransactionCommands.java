@@ -10,7 +10,6 @@ import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
 final class TransactionCommands {
@@ -29,8 +28,6 @@ final class TransactionCommands {
     }
   }
 
-  private record Transaction(List<Condition> conditions, List<NestedCommand> commands) {}
-
   static List<Command> createCommands() {
     return new CommandGroup("record")
         .addWrite(TXN, -2, KeyPositions.FIRST, TransactionCommands::executeTxn)
@@ -38,7 +35,7 @@ final class TransactionCommands {
         .getCommands();
   }
 
-  private static Transaction parseTransaction(Arguments arguments) {
+  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
     List<Condition> conditions = new ArrayList<>();
     int index = 2;
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
@@ -47,13 +44,7 @@ final class TransactionCommands {
       conditions.add(Condition.parse(arguments, index + 1));
       index = conditions.getLast().endIndex();
     }
-    return new Transaction(conditions, parseSteps(arguments, index));
-  }
-
-  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
-    Transaction transaction = parseTransaction(arguments);
-    List<Condition> conditions = transaction.conditions();
-    List<NestedCommand> commands = transaction.commands();
+    List<NestedCommand> commands = parseSteps(arguments, index);
     for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
       if (!conditions.get(conditionIndex).predicate().test(keyspace)) {
         return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));
@@ -99,13 +90,16 @@ final class TransactionCommands {
     NestedCommand nested = parseNested(arguments, ONCE_COMMAND_INDEX, arguments.getCount());
     long fingerprint = computeFingerprint(arguments.getKey(), nested);
     TokenTable tokens = keyspace.getTokens();
-    TokenResult earlier = tokens.findResult(token);
-    if (earlier != null) {
-      if (earlier.fingerprint() != fingerprint) {
-        throw new CommandException("TOKENREUSED the token was used with other arguments");
-      }
+    List<TokenResult> earlierResults = tokens.findResults(token);
+    if (!earlierResults.isEmpty()) {
+      TokenResult earlier =
+          earlierResults.stream()
+              .filter(candidate -> candidate.fingerprint() == fingerprint)
+              .findFirst()
+              .orElseThrow(() ->
+                  new CommandException("TOKENREUSED the token was used with other arguments"));
       keyspace.countReadBytes(earlier.encodedReply().length);
-      return restorePairs(nested, earlier.decodeReply());
+      return earlier.decodeReply();
     }
     tokens.checkCapacity();
     Reply reply;
@@ -114,31 +108,10 @@ final class TransactionCommands {
     } catch (CommandException failure) {
       reply = failure.toReply();
     }
-    TokenResult result = TokenResult.of(fingerprint, reply);
+    int slot = keyspace.getStoredSlot(HashSlots.computeSlot(arguments.getKey()));
+    TokenResult result = TokenResult.of(slot, fingerprint, reply);
     keyspace.countWrittenBytes(result.encodedReply().length);
     tokens.addResult(token, result);
-    return reply;
-  }
-
-  /** A stored reply is in RESP3, which does not mark the arrays of pairs that RESP2 flattens. */
-  private static Reply restorePairs(NestedCommand nested, Reply reply) {
-    if (!(reply instanceof Reply.Array(List<Reply> elements))) {
-      return reply;
-    }
-    Arguments arguments = new Arguments(nested.command.getName(), nested.words);
-    if (HashScanCommands.repliesWithPairs(arguments)) {
-      return new Reply.Pairs(
-          elements.stream().flatMap(pair -> ((Reply.Array) pair).elements().stream()).toList());
-    }
-    if (arguments.commandName().equals(TXN)
-        && elements.getLast() instanceof Reply.Array(List<Reply> replies)) {
-      List<NestedCommand> commands = parseTransaction(arguments).commands();
-      List<Reply> restored =
-          IntStream.range(0, replies.size())
-              .mapToObj(index -> restorePairs(commands.get(index), replies.get(index)))
-              .toList();
-      return Reply.array(elements.getFirst(), Reply.array(restored));
-    }
     return reply;
   }
 

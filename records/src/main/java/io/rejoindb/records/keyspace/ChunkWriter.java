@@ -3,14 +3,15 @@ package io.rejoindb.records.keyspace;
 import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowOverlay;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class ChunkWriter {
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private final IntConsumer writtenBytesCounter;
+  private final IntUnaryOperator toStoredSlot;
   private final List<StagedValue> stagedValues = new ArrayList<>();
   private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
 
@@ -32,16 +34,16 @@ public final class ChunkWriter {
   private @Nullable ForkState forkState;
 
   private static final class ForkState {
-    final List<byte[]> writtenValues = new ArrayList<>();
+    final List<LargeValue> writtenValues = new ArrayList<>();
     long writtenBytes;
     boolean hasUnstagedValue;
     boolean hasDeletedAllValues;
 
     /** The limit matters because values of commands that were rolled back stay in the list. */
-    void addValue(byte[] content, boolean isStaged) {
-      writtenBytes += content.length;
+    void addValue(LargeValue value, boolean isStaged) {
+      writtenBytes += value.content().length;
       if (writtenBytes <= RecordLimits.MAX_WRITTEN_BYTES) {
-        writtenValues.add(content);
+        writtenValues.add(value);
         hasUnstagedValue |= !isStaged;
       }
     }
@@ -54,21 +56,26 @@ public final class ChunkWriter {
   private record PendingChunk(ChunkedValue value, int index, byte[] argument) {}
 
   /** {@code writtenBytesCounter} counts a staged value against the limit of its request. */
-  ChunkWriter(RowOverlay overlay, KeyspaceMetadata metadata, IntConsumer writtenBytesCounter) {
+  ChunkWriter(
+      RowOverlay overlay,
+      KeyspaceMetadata metadata,
+      IntConsumer writtenBytesCounter,
+      IntUnaryOperator toStoredSlot) {
+    this.toStoredSlot = toStoredSlot;
     this.overlay = overlay;
     this.metadata = metadata;
     this.writtenBytesCounter = writtenBytesCounter;
   }
 
   /** Starts to stage {@code arguments}. No other value may be staged. */
-  public void beginStaging(List<byte[]> arguments) {
+  public void beginStaging(List<LargeValue> arguments) {
     List<ChunkedValue> values = new ArrayList<>();
-    for (byte[] argument : arguments) {
-      ChunkedValue value = new ChunkedValue(++metadata.lastVersion, argument.length);
+    for (LargeValue argument : arguments) {
+      ChunkedValue value = allocateValue(argument.slot(), argument.content().length);
       values.add(value);
-      stagedValues.add(new StagedValue(argument, value));
+      stagedValues.add(new StagedValue(argument.content(), value));
       for (int index = 0; index < value.getChunkCount(); index++) {
-        pendingChunks.add(new PendingChunk(value, index, argument));
+        pendingChunks.add(new PendingChunk(value, index, argument.content()));
       }
     }
     writeUnreferencedValues(values);
@@ -97,23 +104,30 @@ public final class ChunkWriter {
   }
 
   /** Stores {@code content}, without writing a chunk if it has been staged. */
-  ChunkedValue writeValue(byte[] content) {
-    ChunkedValue staged = takeStagedValue(content);
+  ChunkedValue writeValue(int slot, byte[] content) {
+    ChunkedValue staged = takeStagedValue(slot, content);
     if (forkState != null) {
-      forkState.addValue(content, staged != null);
+      forkState.addValue(new LargeValue(slot, content), staged != null);
     }
-    return staged != null
-        ? staged
-        : writeRange(new ChunkedValue(++metadata.lastVersion, 0), 0, content);
+    ChunkedValue value = staged != null ? staged : writeRange(allocateValue(slot, 0), 0, content);
+    overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.CREATED, value.id()));
+    return value;
+  }
+
+  private ChunkedValue allocateValue(int slot, int length) {
+    return new ChunkedValue(toStoredSlot.applyAsInt(slot), ++metadata.lastVersion, length);
   }
 
   /**
    * A fork has only its own request's values, and computes them anew, so it compares their bytes.
    */
   @SuppressWarnings("ReferenceEquality") // Elsewhere, equal bytes may be those of another request.
-  private @Nullable ChunkedValue takeStagedValue(byte[] content) {
+  private @Nullable ChunkedValue takeStagedValue(int slot, byte[] content) {
     for (StagedValue staged : listStagedValues()) {
-      if (forkState == null ? staged.content == content : Arrays.equals(staged.content, content)) {
+      if ((staged.value.slot() == slot || staged.value.slot() == SlotTag.ABSENT)
+          && (forkState == null
+              ? staged.content == content
+              : Arrays.equals(staged.content, content))) {
         // Only the row records the use, so a rollback undoes it.
         List<ChunkedValue> unreferencedValues = readUnreferencedValues();
         if (unreferencedValues.remove(staged.value)) {
@@ -137,7 +151,7 @@ public final class ChunkWriter {
     stagedValues.addAll(values);
   }
 
-  List<byte[]> listValuesToStage() {
+  List<LargeValue> listValuesToStage() {
     return requireNonNull(forkState).hasUnstagedValue ? forkState.writtenValues : List.of();
   }
 
@@ -150,7 +164,9 @@ public final class ChunkWriter {
   /** Overwrites or extends {@code value}, fills a gap with zeros, and returns the new reference. */
   ChunkedValue writeRange(ChunkedValue value, int offset, byte[] part) {
     int endOffset = offset + part.length;
-    ChunkedValue result = new ChunkedValue(value.id(), Math.max(value.length(), endOffset));
+    ChunkedValue result =
+        new ChunkedValue(
+            toStoredSlot.applyAsInt(value.slot()), value.id(), Math.max(value.length(), endOffset));
     int firstIndex = Math.min(offset, value.length()) / CHUNK_BYTES;
     for (int index = firstIndex; index < ChunkedValue.countChunks(endOffset); index++) {
       int length = Math.min(CHUNK_BYTES, result.length() - index * CHUNK_BYTES);
@@ -160,13 +176,18 @@ public final class ChunkWriter {
               : new byte[length];
       ChunkedValue.copyOverlap(part, offset, chunk, index * CHUNK_BYTES);
       overlay.putRow(result.getChunkKey(index), chunk);
+      if (index < value.getChunkCount()) {
+        LegacyFormat.deleteUnmigratedChunk(overlay, value, index);
+      }
     }
     return result;
   }
 
   void deleteValue(ChunkedValue value) {
+    ChunkedValue stored = value.withSlot(toStoredSlot.applyAsInt(value.slot()));
     for (int index = 0; index < value.getChunkCount(); index++) {
-      overlay.deleteRow(value.getChunkKey(index));
+      overlay.deleteRow(stored.getChunkKey(index));
+      LegacyFormat.deleteUnmigratedChunk(overlay, value, index);
     }
   }
 
@@ -185,23 +206,14 @@ public final class ChunkWriter {
   }
 
   private List<ChunkedValue> readUnreferencedValues() {
-    List<ChunkedValue> values = new ArrayList<>();
-    byte[] row = overlay.getValue(RowKeys.STAGED_VALUES);
-    if (row != null) {
-      for (ByteBuffer source = ByteBuffer.wrap(row); source.hasRemaining(); ) {
-        values.add(ChunkedValue.decode(source));
-      }
-    }
-    return values;
+    return ChunkedValue.decodeList(overlay.getValue(RowKeys.STAGED_VALUES));
   }
 
   private void writeUnreferencedValues(List<ChunkedValue> values) {
     if (values.isEmpty()) {
       overlay.deleteRow(RowKeys.STAGED_VALUES);
-      return;
+    } else {
+      overlay.putRow(RowKeys.STAGED_VALUES, ChunkedValue.encodeList(values));
     }
-    ByteBuffer row = ByteBuffer.allocate(values.size() * ChunkedValue.ENCODED_SIZE);
-    values.forEach(value -> row.put(value.encode()));
-    overlay.putRow(RowKeys.STAGED_VALUES, row.array());
   }
 }

@@ -7,18 +7,23 @@ import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reference to a large string or field value, whose bytes are in one row for each chunk. Every
  * chunk but the last has {@link #CHUNK_BYTES} bytes. Exactly one row holds each reference.
  *
- * @param id a number that is never reused
+ * @param slot that of the row with the reference, or {@link SlotTag#ABSENT} for legacy keys
+ * @param id a number that the slot never reuses
  */
-public record ChunkedValue(long id, int length) {
+public record ChunkedValue(int slot, long id, int length) {
   /** Part of the disk format. journal/large-values.md has the measurements behind it. */
   public static final int CHUNK_BYTES = 128 << 10;
 
-  static final int ENCODED_SIZE = Long.BYTES + Integer.BYTES;
+  private static final int ENCODED_SIZE = Long.BYTES + Integer.BYTES;
 
   /** Returns whether a value of {@code length} bytes is written in chunks. */
   public static boolean isLarge(long length) {
@@ -29,8 +34,31 @@ public record ChunkedValue(long id, int length) {
     return Math.ceilDiv(length, CHUNK_BYTES);
   }
 
-  static ChunkedValue decode(ByteBuffer source) {
-    return new ChunkedValue(source.getLong(), source.getInt());
+  static ChunkedValue decode(int slot, ByteBuffer source) {
+    return new ChunkedValue(slot, source.getLong(), source.getInt());
+  }
+
+  /** Decodes the row {@link RowKeys#STAGED_VALUES}, in which each reference follows its slot. */
+  static List<ChunkedValue> decodeList(byte @Nullable [] row) {
+    List<ChunkedValue> values = new ArrayList<>();
+    if (row != null) {
+      for (ByteBuffer source = ByteBuffer.wrap(row); source.hasRemaining(); ) {
+        values.add(decode(SlotTag.readSlot(source), source));
+      }
+    }
+    return values;
+  }
+
+  static byte[] encodeList(List<ChunkedValue> values) {
+    ByteBuffer row =
+        ByteBuffer.allocate(
+            values.stream().mapToInt(value -> SlotTag.getSize(value.slot) + ENCODED_SIZE).sum());
+    values.forEach(value -> SlotTag.writeSlot(row, value.slot).put(value.encode()));
+    return row.array();
+  }
+
+  ChunkedValue withSlot(int newSlot) {
+    return new ChunkedValue(newSlot, id, length);
   }
 
   byte[] encode() {
@@ -42,10 +70,21 @@ public record ChunkedValue(long id, int length) {
   }
 
   RowKey getChunkKey(int index) {
-    return RowKeys.forChunk(id, index);
+    return RowKeys.forChunk(slot, id, index);
   }
 
-  RowRange getChunkRange() {
+  /** Returns the rows that {@link #readChunk} reads. */
+  List<RowRange> listChunkRanges() {
+    return List.of(getChunkRange(), withSlot(SlotTag.ABSENT).getChunkRange());
+  }
+
+  /** Looks a chunk up under its key, and then under that of the {@link LegacyFormat}. */
+  byte @Nullable [] findChunk(Function<RowKey, byte @Nullable []> lookup, int index) {
+    byte[] chunk = lookup.apply(getChunkKey(index));
+    return chunk != null ? chunk : lookup.apply(RowKeys.forChunk(SlotTag.ABSENT, id, index));
+  }
+
+  private RowRange getChunkRange() {
     return new RowRange(getChunkKey(0), getChunkKey(getChunkCount()));
   }
 
@@ -61,7 +100,7 @@ public record ChunkedValue(long id, int length) {
 
   byte[] readChunk(RowReader rows, int index) {
     return requireNonNull(
-        rows.getValue(getChunkKey(index)), () -> "chunk " + index + " of " + this + " is missing");
+        findChunk(rows::getValue, index), () -> "chunk " + index + " of " + this + " is missing");
   }
 
   /** Returns {@code byteCount} bytes from {@code offset} on, which must be a non-empty range. */

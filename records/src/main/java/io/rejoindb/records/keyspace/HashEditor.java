@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.RowKey;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class HashEditor extends HashReader {
     this.rowKey = rowKey;
     this.original = original;
     if (original != null && original.getEncoding() == StoredRecord.LARGE_HASH) {
-      hashId = original.getHashId();
+      hashId = original.getValueId();
     } else if (original != null) {
       smallBytes = original.getLength();
     }
@@ -58,7 +59,7 @@ public final class HashEditor extends HashReader {
     if (isLarge
         && writer.canWriteChunks()
         && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
-      ChunkedValue chunked = writer.getChunks().writeValue(value);
+      ChunkedValue chunked = writer.getChunks().writeValue(RowKeys.getSlot(rowKey), value);
       chunkCount += chunked.getChunkCount();
       writer.putRow(RowKeys.forChunkedField(fieldKey.bytes()), chunked.encode());
       writer.putRow(fieldKey, new byte[0]);
@@ -136,6 +137,7 @@ public final class HashEditor extends HashReader {
 
   private void convertToLargeHash() {
     hashId = writer.allocateVersion();
+    writer.overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.CREATED, hashId));
     byte[] prefix = RowKeys.forHash(RowKeys.getSlot(rowKey), hashId);
     for (HashField field : smallFields) {
       writer.putRow(RowKeys.forField(prefix, field.name()), field.value());

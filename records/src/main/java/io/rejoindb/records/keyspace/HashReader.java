@@ -119,7 +119,9 @@ public class HashReader {
         row.length > 0 || chunkCount == 0
             ? null
             : keyspace.getRows().getValue(RowKeys.forChunkedField(fieldKey.bytes()));
-    return reference == null ? null : ChunkedValue.decode(ByteBuffer.wrap(reference));
+    return reference == null
+        ? null
+        : ChunkedValue.decode(RowKeys.getSlot(fieldKey), ByteBuffer.wrap(reference));
   }
 
   private byte[] loadValue(RowKey fieldKey, byte[] row) {

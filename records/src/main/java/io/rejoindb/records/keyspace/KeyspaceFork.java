@@ -79,7 +79,7 @@ public final class KeyspaceFork {
   }
 
   /** Returns the large values that the fork stored, or none if all of them were staged. */
-  public List<byte[]> listValuesToStage() {
+  public List<LargeValue> listValuesToStage() {
     return needsMerge() ? requireNonNull(writer).getChunks().listValuesToStage() : List.of();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -47,6 +48,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private final ChunkWriter chunks;
 
   private GroupState groupState;
+  private boolean isMigrating;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
@@ -61,6 +63,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
     this(overlay, tokenPolicy);
     VersionEpochs.enterHistory(history, overlay, metadata);
+    isMigrating = LegacyFormat.isMigrating(overlay);
   }
 
   KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy) {
@@ -69,7 +72,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy, undoActions::push);
-    this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
+    this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes, this::getStoredSlot);
     this.groupState = GroupState.read(overlay);
     tokens.applySettings(groupState.settings());
   }
@@ -109,8 +112,28 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Changes the group's format and settings. The open entry must have no command yet. */
   public void updateGroupState(GroupState requested) {
     forks.recordChangeOfAllSlots();
+    if (!getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
+        && requested.format().isAtLeast(GroupFormat.SLOT_TAGS)) {
+      LegacyFormat.startMigration(overlay);
+      isMigrating = true;
+    }
     groupState = groupState.writeUpdate(requested, overlay);
     tokens.applySettings(groupState.settings());
+  }
+
+  /** Returns whether rows of an earlier format may be left for {@link #advanceMigration}. */
+  public boolean isMigrating() {
+    return isMigrating;
+  }
+
+  /** Takes a bounded step of the migration, as a request. It may be repeated after a rollback. */
+  public void advanceMigration() {
+    isMigrating = LegacyFormat.advanceMigration(overlay);
+  }
+
+  /** Returns what the group's format stores of {@code slot} in chunks and token results. */
+  public int getStoredSlot(int slot) {
+    return LegacyFormat.getStoredSlot(getFormat(), slot);
   }
 
   /** Returns whether the group's format has chunks. If not, a large value stays in one row. */
@@ -121,6 +144,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   @Override
   public void beginRequest(@Nullable ReplyResources replyResources) {
     super.beginRequest(replyResources);
+    overlay.beginTransaction();
     requestStartBytes = overlay.getOpenBytes();
     requestSavepoint = overlay.createSavepoint();
     requestStartKeyCount = metadata.keyCount;
@@ -192,7 +216,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
     deleteDependentRows(current);
     if (ChunkedValue.isLarge(value.length) && canWriteChunks()) {
-      byte[] body = chunks.writeValue(value).encode();
+      byte[] body = chunks.writeValue(RowKeys.getSlot(rowKey), value).encode();
       putRecordRow(rowKey, current, StoredRecord.CHUNKED_STRING, expiryTime, body);
     } else {
       putRecordRow(rowKey, current, StoredRecord.STRING, expiryTime, value);
@@ -247,6 +271,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   /** Moves {@code source} to {@code key}, which is in the same slot and has no record. */
   public void moveRecord(StoredRecord source, byte[] key) {
+    if (source.hasValueId()) {
+      overlay.addAnnotation(
+          new EntryAnnotation(EntryAnnotation.Kind.RENAMED, source.getValueId(), source.getKey()));
+    }
     deleteRecordRow(source);
     copyRecordRow(source, key);
   }
@@ -347,6 +375,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     metadata.keyCount--;
     forks.recordChange(record.rowKey());
     expiryIndex.updateRow(record.rowKey(), record.getExpiryTime(), StoredRecord.NO_EXPIRY);
+    EntryAnnotation.Kind cause =
+        isInPast(record.getExpiryTime())
+            ? EntryAnnotation.Kind.EXPIRED
+            : EntryAnnotation.Kind.DELETED;
+    overlay.addAnnotation(new EntryAnnotation(cause, record.getVersion()));
     deleteRow(record.rowKey());
   }
 
@@ -393,7 +426,9 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       if (record.getLargeHashChunkCount() > 0) {
         RowRange references =
             RowRange.ofPrefix(RowKeys.forChunkedField(record.getFieldPrefix()).bytes());
-        mapRows(references, row -> ChunkedValue.decode(ByteBuffer.wrap(row.getValue())))
+        mapRows(
+                references,
+                row -> ChunkedValue.decode(record.getSlot(), ByteBuffer.wrap(row.getValue())))
             .forEach(chunks::deleteValue);
         deleteFieldRows(record, references);
       }

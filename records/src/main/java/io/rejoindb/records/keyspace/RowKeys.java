@@ -12,13 +12,13 @@ import java.nio.ByteBuffer;
  * record         'r' slot(2) key
  * field          'f' slot(2) hashId(8) crc32c(field)(4) field
  * chunked field  'd' slot(2) hashId(8) crc32c(field)(4) field
- * chunk          'c' valueId(8) index(2)
+ * chunk          'c' slotTag(2) valueId(8) index(2)
  * staged values  'c'
  * expiry         'x' time(8) key
  * </pre>
  *
- * Fields are keyed by an id that is never reused, so a hash is renamed or deleted without touching
- * them, and by their CRC, which is the cursor of {@code HSCAN}.
+ * Fields are keyed by an id that their slot never reuses, so a hash is renamed or deleted without
+ * touching them, and by their CRC, which is the cursor of {@code HSCAN}.
  */
 public final class RowKeys {
   static final RowKey METADATA = RowKey.of(RowFamily.METADATA.allocateKey(0));
@@ -40,8 +40,9 @@ public final class RowKeys {
         RowFamily.RECORD.allocateKey(Short.BYTES + key.length).putShort((short) slot).put(key));
   }
 
-  public static int getSlot(RowKey recordKey) {
-    return ByteBuffer.wrap(recordKey.bytes()).getShort(1);
+  /** Returns the slot of a record, a field or a chunked field. */
+  public static int getSlot(RowKey key) {
+    return ByteBuffer.wrap(key.bytes()).getShort(1);
   }
 
   /** Returns the prefix of the field rows of a hash. */
@@ -72,12 +73,9 @@ public final class RowKeys {
     return new RowKey(key);
   }
 
-  static RowKey forChunk(long valueId, int index) {
-    return RowKey.of(
-        RowFamily.CHUNK
-            .allocateKey(Long.BYTES + Short.BYTES)
-            .putLong(valueId)
-            .putShort((short) index));
+  static RowKey forChunk(int slot, long valueId, int index) {
+    ByteBuffer key = RowFamily.CHUNK.allocateKey(SlotTag.getSize(slot) + Long.BYTES + Short.BYTES);
+    return RowKey.of(SlotTag.writeSlot(key, slot).putLong(valueId).putShort((short) index));
   }
 
   static RowKey forExpiry(long timeMillis, byte[] key) {

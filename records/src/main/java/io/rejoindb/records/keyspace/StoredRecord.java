@@ -83,7 +83,7 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   }
 
   ChunkedValue getChunkedValue() {
-    return ChunkedValue.decode(wrapBody());
+    return ChunkedValue.decode(getSlot(), wrapBody());
   }
 
   byte[] copyBody() {
@@ -96,10 +96,15 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
 
   /** Returns the prefix of the field rows of a large hash. */
   byte[] getFieldPrefix() {
-    return RowKeys.forHash(getSlot(), getHashId());
+    return RowKeys.forHash(getSlot(), getValueId());
   }
 
-  long getHashId() {
+  /** Returns whether the value is in other rows: the fields of a large hash, or chunks. */
+  boolean hasValueId() {
+    return isChunked() || getEncoding() == LARGE_HASH;
+  }
+
+  long getValueId() {
     return ByteBuffer.wrap(row).getLong(HEADER_SIZE);
   }
 

@@ -6,24 +6,38 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rejoindb.records.reply.ReplyEncoder;
+import io.rejoindb.records.store.Varints;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespVersion;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a token was used for.
  *
+ * <pre>
+ * fingerprint(8) slotTag(2) length(varint) encodedReply
+ * fingerprint(8) length(4) encodedReply                  before format 4
+ * </pre>
+ *
+ * @param slot the slot of the request, as {@link KeyspaceWriter#getStoredSlot} returns it
  * @param fingerprint a checksum of the request's arguments
- * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one
+ * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one. RESP3 does not
+ *     mark the arrays of pairs that RESP2 flattens, so the path of each follows: a depth (1 byte)
+ *     and as many array indexes (4 bytes each).
  */
-public record TokenResult(long fingerprint, byte[] encodedReply) {
+public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   private static final byte[] ENCODED_OK = {};
 
   /** Encodes {@code reply}, and throws a {@link CommandException} if it is too large to store. */
-  public static TokenResult of(long fingerprint, Reply reply) {
+  public static TokenResult of(int slot, long fingerprint, Reply reply) {
     if (reply.equals(Reply.OK)) {
-      return new TokenResult(fingerprint, ENCODED_OK);
+      return new TokenResult(slot, fingerprint, ENCODED_OK);
     }
     ByteBuf encoded = Unpooled.buffer(32);
     ReplyEncoder encoder = new ReplyEncoder();
@@ -32,27 +46,81 @@ public record TokenResult(long fingerprint, byte[] encodedReply) {
     if (!encoder.isFinished()) {
       throw RecordLimits.createWriteLimitError();
     }
-    return new TokenResult(fingerprint, ByteBufUtil.getBytes(encoded));
+    if (slot != SlotTag.ABSENT) {
+      writePairPaths(reply, new ArrayList<>(), encoded);
+    }
+    return new TokenResult(slot, fingerprint, ByteBufUtil.getBytes(encoded));
   }
 
   public Reply decodeReply() {
-    return encodedReply.length == 0
-        ? Reply.OK
-        : requireNonNull(new ReplyDecoder().decode(Unpooled.wrappedBuffer(encodedReply)));
+    if (encodedReply.length == 0) {
+      return Reply.OK;
+    }
+    ByteBuf encoded = Unpooled.wrappedBuffer(encodedReply);
+    Reply reply = requireNonNull(new ReplyDecoder().decode(encoded));
+    if (slot == SlotTag.ABSENT) {
+      return LegacyFormat.inferPairs(reply);
+    }
+    Set<List<Integer>> pairPaths = new HashSet<>();
+    while (encoded.isReadable()) {
+      pairPaths.add(Stream.generate(encoded::readInt).limit(encoded.readByte()).toList());
+    }
+    return pairPaths.isEmpty() ? reply : restorePairs(reply, new ArrayList<>(), pairPaths);
   }
 
   int getEncodedSize() {
-    return Long.BYTES + Integer.BYTES + encodedReply.length;
+    int lengthSize = slot == SlotTag.ABSENT ? Integer.BYTES : Varints.getSize(encodedReply.length);
+    return Long.BYTES + SlotTag.getSize(slot) + lengthSize + encodedReply.length;
   }
 
   ByteBuffer encode(ByteBuffer target) {
-    return target.putLong(fingerprint).putInt(encodedReply.length).put(encodedReply);
+    SlotTag.writeSlot(target.putLong(fingerprint), slot);
+    int length = encodedReply.length;
+    return (slot == SlotTag.ABSENT ? target.putInt(length) : Varints.writeLong(target, length))
+        .put(encodedReply);
   }
 
   static TokenResult decode(ByteBuffer source) {
     long fingerprint = source.getLong();
-    byte[] encodedReply = new byte[source.getInt()];
+    int slot = SlotTag.readSlot(source);
+    byte[] encodedReply =
+        new byte[slot == SlotTag.ABSENT ? source.getInt() : Varints.readInt(source)];
     source.get(encodedReply);
-    return new TokenResult(fingerprint, encodedReply);
+    return new TokenResult(slot, fingerprint, encodedReply);
+  }
+
+  /** Converts {@code arrays}, which have two elements each. */
+  static Reply createPairs(List<Reply> arrays) {
+    return new Reply.Pairs(
+        arrays.stream().flatMap(pair -> ((Reply.Array) pair).elements().stream()).toList());
+  }
+
+  private static void writePairPaths(Reply reply, List<Integer> path, ByteBuf out) {
+    if (reply instanceof Reply.Pairs) {
+      out.writeByte(path.size());
+      path.forEach(out::writeInt);
+    } else if (reply instanceof Reply.Array(List<Reply> elements)) {
+      for (int index = 0; index < elements.size(); index++) {
+        path.add(index);
+        writePairPaths(elements.get(index), path, out);
+        path.removeLast();
+      }
+    }
+  }
+
+  private static Reply restorePairs(Reply reply, List<Integer> path, Set<List<Integer>> pairPaths) {
+    if (!(reply instanceof Reply.Array(List<Reply> elements))) {
+      return reply;
+    }
+    if (pairPaths.contains(path)) {
+      return createPairs(elements);
+    }
+    List<Reply> restored = new ArrayList<>();
+    for (Reply element : elements) {
+      path.add(restored.size());
+      restored.add(restorePairs(element, path, pairPaths));
+      path.removeLast();
+    }
+    return Reply.array(restored);
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The results that {@code RJ.ONCE} remembers.
  *
  * <pre>
- * single  't' generation(8) 's' token                       -&gt; result
+ * single  't' generation(8) 's' token                       -&gt; result...
  * run     't' generation(8) 'r' streamId(16) lastNumber(8)  -&gt; (number(8) result)...
  * </pre>
  *
@@ -31,12 +31,17 @@ import org.jspecify.annotations.Nullable;
  * deletion. A sequenced token whose number is above all earlier ones of its stream is known to be
  * new without a lookup, and shares one run row with the others of its stream in the same log entry.
  * The runs of a stream never overlap. Any other token gets a single row.
+ *
+ * <p>Each result names its slot. A token has several results only if it was also used in another
+ * group, from which a slot has been imported.
  */
 public final class TokenTable {
   private static final byte SEQUENCED_MARKER = 0x01;
   private static final int NUMBER_OFFSET = 1 + 2 * Long.BYTES;
   private static final int SEQUENCED_LENGTH = NUMBER_OFFSET + Long.BYTES;
   private static final int MAX_CACHED_STREAM_COUNT = 16_384;
+  private static final byte[] NO_RESULTS = {};
+  private static final int KIND_OFFSET = 1 + Long.BYTES;
   private static final byte KIND_SINGLE = 's';
   private static final byte KIND_RUN = 'r';
 
@@ -74,25 +79,51 @@ public final class TokenTable {
     }
   }
 
-  /** Returns the result stored for {@code token}, or null if the token is new. */
-  public @Nullable TokenResult findResult(byte[] token) {
-    if (withheldResults != null && withheldResults.containsKey(new RowKey(token))) {
-      return withheldResults.get(new RowKey(token));
+  /** A token and one of its results. */
+  public record StoredToken(byte[] token, TokenResult result) {}
+
+  /** Returns the results stored for {@code token}, which are none if it is new. */
+  public List<TokenResult> findResults(byte[] token) {
+    TokenResult withheld = withheldResults == null ? null : withheldResults.get(new RowKey(token));
+    if (withheld != null) {
+      return List.of(withheld);
     }
     TokenStream stream = findStream(token);
-    if (stream == null) {
-      return findStoredResult(token, null, 0);
+    if (stream != null && getNumber(token) > stream.highestNumber) {
+      return List.of();
     }
-    long number = getNumber(token);
-    if (number > stream.highestNumber) {
-      return null;
+    List<TokenResult> results = new ArrayList<>();
+    for (long generation : getLiveGenerations()) {
+      results.addAll(decodeSingleRow(overlay.getValue(createSingleKey(generation, token))));
     }
-    for (NumberedResult pending : stream.pendingRun) {
-      if (pending.number == number) {
-        return pending.result;
-      }
+    if (stream != null) {
+      results.addAll(findInRuns(stream, getNumber(token)));
     }
-    return findStoredResult(token, stream, number);
+    return results;
+  }
+
+  /** Stores a result of another group, for a whole window from now on. */
+  public void importResult(StoredToken imported) {
+    byte[] row = overlay.getValue(createSingleKey(metadata.tokenGeneration, imported.token));
+    if (decodeSingleRow(row).stream()
+        .noneMatch(result -> result.fingerprint() == imported.result.fingerprint())) {
+      storeResult(imported.token, imported.result, row == null ? NO_RESULTS : row);
+    }
+  }
+
+  /** Returns the content of a single row or a run row. */
+  static List<StoredToken> decodeRow(RowKey key, byte[] row) {
+    byte[] suffix = key.getSuffix(KIND_OFFSET + 1);
+    if (key.bytes()[KIND_OFFSET] == KIND_SINGLE) {
+      return decodeSingleRow(row).stream().map(result -> new StoredToken(suffix, result)).toList();
+    }
+    List<StoredToken> tokens = new ArrayList<>();
+    for (NumberedResult numbered : decodeRun(row)) {
+      ByteBuffer token = ByteBuffer.allocate(SEQUENCED_LENGTH);
+      token.put(SEQUENCED_MARKER).put(suffix).putLong(NUMBER_OFFSET, numbered.number);
+      tokens.add(new StoredToken(token.array(), numbered.result));
+    }
+    return tokens;
   }
 
   /** Throws a {@link CommandException} if the table takes no further token in this window. */
@@ -108,8 +139,12 @@ public final class TokenTable {
     if (withheldResults != null) {
       withheldResults.put(new RowKey(token), result);
       undoLog.accept(withheldResults::pollLastEntry);
-      return;
+    } else {
+      storeResult(token, result, NO_RESULTS);
     }
+  }
+
+  private void storeResult(byte[] token, TokenResult result, byte[] currentSingleRow) {
     TokenStream stream = findStream(token);
     if (stream != null && getNumber(token) > stream.highestNumber) {
       scheduleRun(stream);
@@ -122,9 +157,9 @@ public final class TokenTable {
       if (stream != null && stream.runGeneration != metadata.tokenGeneration) {
         scheduleRun(stream);
       }
-      overlay.putRow(
-          createSingleKey(metadata.tokenGeneration, token),
-          result.encode(ByteBuffer.allocate(result.getEncodedSize())).array());
+      ByteBuffer row = ByteBuffer.allocate(currentSingleRow.length + result.getEncodedSize());
+      result.encode(row.put(currentSingleRow));
+      overlay.putRow(createSingleKey(metadata.tokenGeneration, token), row.array());
       metadata.tokenGenerationBytes += (long) token.length + result.getEncodedSize();
     }
   }
@@ -148,7 +183,7 @@ public final class TokenTable {
   /** Adds the results of {@code forkTable}, unless one of their tokens has been used meanwhile. */
   boolean tryAddWithheldResults(TokenTable forkTable) {
     SequencedMap<RowKey, TokenResult> results = requireNonNull(forkTable.withheldResults);
-    if (results.keySet().stream().anyMatch(token -> findResult(token.bytes()) != null)) {
+    if (results.keySet().stream().anyMatch(token -> !findResults(token.bytes()).isEmpty())) {
       return false;
     }
     results.forEach((token, result) -> addResult(token.bytes(), result));
@@ -236,33 +271,38 @@ public final class TokenTable {
     return new TokenStream(id, -1, -1);
   }
 
-  private @Nullable TokenResult findStoredResult(
-      byte[] token, @Nullable TokenStream stream, long number) {
+  private List<TokenResult> findInRuns(TokenStream stream, long number) {
+    List<NumberedResult> candidates = new ArrayList<>(stream.pendingRun);
     for (long generation : getLiveGenerations()) {
-      byte[] row = overlay.getValue(createSingleKey(generation, token));
-      if (row != null) {
-        return TokenResult.decode(ByteBuffer.wrap(row));
-      }
-      TokenResult result = stream == null ? null : findInRun(generation, stream.id, number);
-      if (result != null) {
-        return result;
-      }
-    }
-    return null;
-  }
-
-  private @Nullable TokenResult findInRun(long generation, UUID streamId, long number) {
-    try (RowCursor runs = openRuns(generation, streamId, number, ScanOrder.ASCENDING)) {
-      ByteBuffer run = ByteBuffer.wrap(runs.advance() ? runs.getValue() : new byte[0]);
-      while (run.hasRemaining()) {
-        long storedNumber = run.getLong();
-        TokenResult result = TokenResult.decode(run);
-        if (storedNumber == number) {
-          return result;
+      try (RowCursor runs = openRuns(generation, stream.id, number, ScanOrder.ASCENDING)) {
+        if (runs.advance()) {
+          candidates.addAll(decodeRun(runs.getValue()));
         }
       }
-      return null;
     }
+    return candidates.stream()
+        .filter(candidate -> candidate.number == number)
+        .map(NumberedResult::result)
+        .toList();
+  }
+
+  private static List<NumberedResult> decodeRun(byte[] row) {
+    List<NumberedResult> results = new ArrayList<>();
+    for (ByteBuffer source = ByteBuffer.wrap(row); source.hasRemaining(); ) {
+      results.add(new NumberedResult(source.getLong(), TokenResult.decode(source)));
+    }
+    return results;
+  }
+
+  private static List<TokenResult> decodeSingleRow(byte @Nullable [] row) {
+    if (row == null) {
+      return List.of();
+    }
+    List<TokenResult> results = new ArrayList<>();
+    for (ByteBuffer source = ByteBuffer.wrap(row); source.hasRemaining(); ) {
+      results.add(TokenResult.decode(source));
+    }
+    return results;
   }
 
   /** Returns the generations that are kept, newest first. */

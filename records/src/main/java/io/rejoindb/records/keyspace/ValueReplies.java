@@ -90,7 +90,7 @@ public final class ValueReplies {
       keyspace.countReadBytes(length);
       return Reply.bulk(value.readRange(keyspace.getRows(), start, length));
     }
-    RowReader rows = keyspace.pinRows(List.of(value.getChunkRange()), length);
+    RowReader rows = keyspace.pinRows(value.listChunkRanges(), length);
     return new Reply.StreamedBulk(
         length, (out, offset, count) -> value.writeRange(rows, out, start + offset, count));
   }

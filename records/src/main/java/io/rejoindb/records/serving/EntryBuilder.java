@@ -17,6 +17,7 @@ final class EntryBuilder {
   final ProposalWindow window;
   final TurnRunner turns;
   final ExpirySweeper sweeper;
+  final FormatMigrator migrator;
 
   private final WriterState state;
   private final WriteScheduler scheduler;
@@ -33,6 +34,7 @@ final class EntryBuilder {
     stager = new ValueStager(state.keyspace().getChunks());
     turns = new TurnRunner(context, state, scheduler, fetcher, stager);
     sweeper = new ExpirySweeper(state.keyspace(), scheduler);
+    migrator = new FormatMigrator(state.keyspace(), scheduler, context.writerLoop().getNanos());
     lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(context.writerLoop().getNanos());
   }
 
@@ -59,6 +61,7 @@ final class EntryBuilder {
       }
       boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
       sweeper.startSweepIfDue(time, nowNanos);
+      migrator.startStepIfDue(nowNanos);
       boolean hasMoreWork =
           canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
       window.proposeEntry(proposal, keyspace);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
+import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -91,7 +92,7 @@ final class LongWriteRunner {
       return false;
     }
     if (!write.isAborted()) {
-      List<byte[]> values = write.hasStagedResults ? List.of() : fork.listValuesToStage();
+      List<LargeValue> values = write.hasStagedResults ? List.of() : fork.listValuesToStage();
       if (!values.isEmpty()) {
         // The next attempt finds these values in the log, and so has only small effects.
         stager.addValues(queue, values);

@@ -7,6 +7,7 @@ import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.Reservation;
@@ -52,7 +53,7 @@ public final class Request {
   // Dropped on release, because a batch refers to its requests until all of them are done.
   private Command command;
   private byte[][] arguments;
-  private List<byte[]> largeValues;
+  private List<LargeValue> largeValues;
   private @Nullable WatchSet watchSet;
 
   private boolean isLoopTask;
@@ -72,7 +73,7 @@ public final class Request {
   private volatile @Nullable Reservation abandonedReservation;
 
   private Request(
-      Command command, byte[][] arguments, int slot, long sizeBytes, List<byte[]> largeValues) {
+      Command command, byte[][] arguments, int slot, long sizeBytes, List<LargeValue> largeValues) {
     this.command = command;
     this.arguments = arguments;
     this.slot = slot;
@@ -89,8 +90,12 @@ public final class Request {
    */
   public static Request of(Command command, byte[][] arguments, int slot) {
     long sizeBytes = computeSize(arguments);
-    List<byte[]> largeValues =
-        ChunkedValue.isLarge(sizeBytes) ? command.listLargeValues(arguments) : List.of();
+    List<LargeValue> largeValues =
+        ChunkedValue.isLarge(sizeBytes)
+            ? command.listLargeValues(arguments).stream()
+                .map(value -> new LargeValue(slot, value))
+                .toList()
+            : List.of();
     return new Request(command, arguments, slot, sizeBytes, largeValues);
   }
 
@@ -113,7 +118,7 @@ public final class Request {
   public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
     int slot = queued.isEmpty() ? NO_SLOT : queued.getFirst().slot;
     long sizeBytes = REQUEST_OVERHEAD_BYTES;
-    List<byte[]> largeValues = new ArrayList<>();
+    List<LargeValue> largeValues = new ArrayList<>();
     for (Request request : queued) {
       largeValues.addAll(request.largeValues);
       slot = request.slot == slot ? slot : NO_SLOT;
@@ -260,7 +265,7 @@ public final class Request {
   }
 
   /** Returns the arguments to stage before the request is executed. */
-  List<byte[]> getLargeValues() {
+  List<LargeValue> getLargeValues() {
     return largeValues;
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.ChunkWriter;
+import io.rejoindb.records.keyspace.LargeValue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -20,7 +21,7 @@ final class ValueStager {
   private static final long BACKLOG_BYTES_PER_CHUNK = 1 << 20;
 
   private final ChunkWriter chunks;
-  private final SequencedMap<WriteQueue, List<byte[]>> waitingValues = new LinkedHashMap<>();
+  private final SequencedMap<WriteQueue, List<LargeValue>> waitingValues = new LinkedHashMap<>();
   private long waitingBytes;
   private @Nullable WriteQueue owner;
   private boolean isComplete;
@@ -35,7 +36,7 @@ final class ValueStager {
   }
 
   /** Adds the {@code values} of the first request of {@code queue}, in place of those it owns. */
-  void addValues(WriteQueue queue, List<byte[]> values) {
+  void addValues(WriteQueue queue, List<LargeValue> values) {
     endStaging(queue);
     waitingValues.put(queue, values);
     waitingBytes += sumLengths(values);
@@ -43,7 +44,7 @@ final class ValueStager {
 
   /** Forgets the values of {@code queue} if their staging has not begun. */
   void cancelWait(WriteQueue queue) {
-    List<byte[]> values = waitingValues.remove(queue);
+    List<LargeValue> values = waitingValues.remove(queue);
     waitingBytes -= values == null ? 0 : sumLengths(values);
   }
 
@@ -86,7 +87,7 @@ final class ValueStager {
     }
   }
 
-  private static long sumLengths(List<byte[]> values) {
-    return values.stream().mapToLong(value -> value.length).sum();
+  private static long sumLengths(List<LargeValue> values) {
+    return values.stream().mapToLong(value -> value.content().length).sum();
   }
 }

@@ -138,6 +138,9 @@ final class WriteExecutor {
       }
       buildEntry(entries, time, nowNanos);
       isWaitingForEntries = scheduler.hasRequests() || entries.sweeper.isSweeping();
+      if (entries.migrator.isMigrating()) {
+        timer.expireBy(nowNanos + FormatMigrator.STEP_INTERVAL_NANOS);
+      }
       if (!entries.sweeper.isSweeping()) {
         timer.expireBy(
             nowNanos + TimeUnit.MILLISECONDS.toNanos(entries.sweeper.getDelayMillis(time)));

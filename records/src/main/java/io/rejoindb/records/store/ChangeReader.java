@@ -13,16 +13,25 @@ final class ChangeReader {
     changes = ByteBuffer.wrap(encoded).position(offset);
   }
 
-  /** Moves to the next change, and returns false if there is none. */
+  /** Moves to the next change that the store applies, and returns false if there is none. */
   boolean advance() {
+    while (changes.hasRemaining() && changes.get(changes.position()) == EntryPayload.TAG_LOG_DATA) {
+      int length = Varints.readInt(changes.position(changes.position() + 1));
+      changes.position(changes.position() + length);
+    }
+    return advanceWithLogData();
+  }
+
+  boolean advanceWithLogData() {
     if (!changes.hasRemaining()) {
       return false;
     }
     byte tag = changes.get();
-    byte[] key = new byte[readLength()];
+    byte[] key = new byte[Varints.readInt(changes)];
     changes.get(key);
     change = new RowChange(tag, new RowKey(key), null);
-    operandLength = tag == EntryPayload.TAG_DELETE ? 0 : readLength();
+    operandLength =
+        tag == EntryPayload.TAG_DELETE || change.isLogData() ? 0 : Varints.readInt(changes);
     changes.position(changes.position() + operandLength);
     return true;
   }
@@ -44,16 +53,5 @@ final class ChangeReader {
     byte[] operand = new byte[operandLength];
     changes.get(changes.position() - operandLength, operand);
     return operand;
-  }
-
-  private int readLength() {
-    int length = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = changes.get();
-      length |= (next & 0x7f) << shift;
-      if (next >= 0) {
-        return length;
-      }
-    }
   }
 }

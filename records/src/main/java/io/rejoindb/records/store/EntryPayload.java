@@ -15,7 +15,8 @@ import java.util.List;
  *
  * <p>Changes are a little-endian count followed by records in the encoding of RocksDB's write
  * batches (a tag, then length-prefixed strings), which RocksDB keeps stable because it is also its
- * log format. A follower therefore applies an entry without decoding it.
+ * log format. A follower therefore applies an entry without decoding it. From format 4 on, {@link
+ * EntryAnnotation}s stand between them as log data, which RocksDB neither counts nor applies.
  *
  * <p>The version is the group's {@link GroupFormat}. Only an entry that writes the group's settings
  * raises it. A digest marker has version 1 in every format.
@@ -31,6 +32,7 @@ public final class EntryPayload {
 
   static final byte TAG_DELETE = 0x0;
   static final byte TAG_PUT = 0x1;
+  static final byte TAG_LOG_DATA = 0x3;
   static final byte TAG_DELETE_RANGE = 0xf;
 
   private EntryPayload() {}
@@ -38,6 +40,42 @@ public final class EntryPayload {
   /** Returns a payload that makes every replica keep its state for a digest. */
   public static byte[] encodeDigestMarker() {
     return encode(GroupFormat.INITIAL, KIND_DIGEST_MARKER, List.of());
+  }
+
+  /**
+   * Passes the changes and annotations of a data entry to {@code visitor}.
+   *
+   * @throws IOException if its format is unknown, or it has changes in a format without annotations
+   */
+  public static void visitContent(byte[] payload, EntryVisitor visitor) throws IOException {
+    if (payload.length == 0 || readKind(payload) == KIND_DIGEST_MARKER) {
+      return;
+    }
+    if (payload[0] < GroupFormat.SLOT_TAGS.number()) {
+      throw new IOException(
+          "a log entry has format version %d; logical changes need version %s"
+              .formatted(payload[0], GroupFormat.SLOT_TAGS));
+    }
+    visitChanges(new ChangeReader(payload, CHANGES_OFFSET), visitor);
+  }
+
+  private static void visitChanges(ChangeReader changes, EntryVisitor visitor) {
+    while (changes.advanceWithLogData()) {
+      RowKey key = changes.getHeader().key();
+      switch (changes.getHeader().tag()) {
+        case TAG_PUT -> visitor.visitRow(key, changes.copyOperand());
+        case TAG_DELETE -> visitor.visitRow(key, null);
+        case TAG_DELETE_RANGE ->
+            visitor.visitDeletedRange(new RowRange(key, new RowKey(changes.copyOperand())));
+        default -> {
+          if (key.bytes()[0] == EntryAnnotation.Kind.SUPERSEDED.getCode()) {
+            visitChanges(new ChangeReader(key.bytes(), 1), visitor);
+          } else {
+            visitor.visitAnnotation(EntryAnnotation.decode(key.bytes()));
+          }
+        }
+      }
+    }
   }
 
   static byte[] encodeChanges(GroupFormat format, List<RowChange> changes) {
@@ -84,12 +122,14 @@ public final class EntryPayload {
 
   private static byte[] encode(GroupFormat format, byte kind, List<RowChange> changes) {
     int length = CHANGES_OFFSET;
+    int appliedCount = 0;
     for (RowChange change : changes) {
       length += change.getEncodedSize();
+      appliedCount += change.isLogData() ? 0 : 1;
     }
     byte[] payload = new byte[length];
     ByteBuffer target = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
-    target.put((byte) format.number()).put(kind).putInt(changes.size());
+    target.put((byte) format.number()).put(kind).putInt(appliedCount);
     for (RowChange change : changes) {
       change.encode(target);
     }

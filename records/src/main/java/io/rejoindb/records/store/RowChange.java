@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One effect of a command.
  *
  * @param tag one of the tags of {@link EntryPayload}
- * @param key the row, or the start of the deleted range
+ * @param key the row, the start of the deleted range, or log data, whose first byte is no family
  * @param operand the new value, the end of the deleted range, or null for a deleted row
  */
 record RowChange(byte tag, RowKey key, byte @Nullable [] operand) {
@@ -21,6 +21,15 @@ record RowChange(byte tag, RowKey key, byte @Nullable [] operand) {
 
   static RowChange deleteRange(RowRange range) {
     return new RowChange(EntryPayload.TAG_DELETE_RANGE, range.start(), range.end().bytes());
+  }
+
+  /** Returns a record that RocksDB skips when it applies a batch. */
+  static RowChange createLogData(ByteBuffer content) {
+    return new RowChange(EntryPayload.TAG_LOG_DATA, RowKey.of(content), null);
+  }
+
+  boolean isLogData() {
+    return tag == EntryPayload.TAG_LOG_DATA;
   }
 
   boolean isRange() {
@@ -44,15 +53,10 @@ record RowChange(byte tag, RowKey key, byte @Nullable [] operand) {
   }
 
   private static int getStringSize(byte[] string) {
-    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(string.length | 1);
-    return Math.ceilDiv(bitCount, 7) + string.length;
+    return Varints.getSize(string.length) + string.length;
   }
 
   private static void writeString(ByteBuffer target, byte[] string) {
-    int length = string.length;
-    for (; length >= 0x80; length >>>= 7) {
-      target.put((byte) (length | 0x80));
-    }
-    target.put((byte) length).put(string);
+    Varints.writeLong(target, string.length).put(string);
   }
 }

@@ -24,14 +24,13 @@ public final class RowOverlay implements RowReader {
   /** Rows are grouped by this many leading bytes (family and slot), to keep the trees shallow. */
   private static final int BUCKET_PREFIX_LENGTH = 3;
 
-  private static final long ROW_OVERHEAD_BYTES = 128;
-
   private final RowReader store;
   private final Map<Integer, TreeMap<RowKey, PendingRow>> buckets = new HashMap<>();
-  private final ArrayDeque<PendingRow> familyDeletions = new ArrayDeque<>();
+  private final Map<Byte, PendingRow> latestFamilyDeletions = new HashMap<>();
   private final ArrayDeque<List<PendingRow>> sealedEntries = new ArrayDeque<>();
   private List<PendingRow> openEntry = new ArrayList<>();
   private long nextOrdinal;
+  private long transactionNumber;
   private long openBytes;
   private long sealedBytes;
 
@@ -73,7 +72,8 @@ public final class RowOverlay implements RowReader {
   /** Adds the changes of the open entry of {@code other}. */
   public void addOpenChanges(RowOverlay other) {
     for (PendingRow row : other.openEntry) {
-      if (!row.isReplaced) {
+      // An annotation may refer to a deletion that has been replaced.
+      if (!row.isReplaced() || row.change.tag() == EntryPayload.TAG_DELETE) {
         addChange(row.change);
       }
     }
@@ -85,7 +85,7 @@ public final class RowOverlay implements RowReader {
     RowOverlay copy = new RowOverlay(store.pinRows(ranges, pin));
     for (RowRange range : ranges) {
       long deletionOrdinal = findFamilyDeletion(range.start());
-      if (deletionOrdinal >= 0) {
+      if (deletionOrdinal >= 0 && copy.findFamilyDeletion(range.start()) < 0) {
         byte[] family = {range.start().bytes()[0]};
         copy.addChange(RowChange.deleteRange(RowRange.ofPrefix(family)));
       }
@@ -117,6 +117,15 @@ public final class RowOverlay implements RowReader {
     addChange(RowChange.deleteRange(range));
   }
 
+  /** Makes the changes from here on one transaction, apart from the earlier ones. */
+  public void beginTransaction() {
+    transactionNumber++;
+  }
+
+  public void addAnnotation(EntryAnnotation annotation) {
+    addChange(annotation.toChange());
+  }
+
   /** Returns a value for {@link #rollBack}, valid until the entry is sealed. */
   public int createSavepoint() {
     return openEntry.size();
@@ -131,7 +140,7 @@ public final class RowOverlay implements RowReader {
       if (replaced == null) {
         removeRow(row);
       } else {
-        replaced.isReplaced = false;
+        replaced.replacingTransactionNumber = PendingRow.NO_TRANSACTION;
         insertRow(replaced);
       }
     }
@@ -147,15 +156,13 @@ public final class RowOverlay implements RowReader {
     return sealedBytes;
   }
 
-  /** Closes the open entry and returns its payload, with only the last change to each row. */
+  /** Closes the open entry and returns its payload. */
   public byte[] sealEntry(GroupFormat format) {
-    List<RowChange> changes = new ArrayList<>(openEntry.size());
-    for (PendingRow row : openEntry) {
-      row.replaced = null;
-      if (!row.isReplaced) {
-        changes.add(row.change);
-      }
+    List<RowChange> changes = ChangeCoalescer.coalesceChanges(openEntry);
+    if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
+      changes.removeIf(RowChange::isLogData);
     }
+    openEntry.forEach(row -> row.replaced = null);
     sealedEntries.add(openEntry);
     sealedBytes += openBytes;
     openEntry = new ArrayList<>();
@@ -167,7 +174,7 @@ public final class RowOverlay implements RowReader {
   public void releaseOldestEntry() {
     for (PendingRow row : sealedEntries.remove()) {
       sealedBytes -= row.getSizeBytes();
-      if (!row.isReplaced) {
+      if (!row.isReplaced()) {
         removeRow(row);
       }
     }
@@ -179,16 +186,14 @@ public final class RowOverlay implements RowReader {
   }
 
   private void addChange(RowChange change) {
-    PendingRow row = new PendingRow(change, nextOrdinal++);
+    PendingRow row = new PendingRow(change, nextOrdinal++, transactionNumber);
     countWork(row.getSizeBytes());
     openEntry.add(row);
     openBytes += row.getSizeBytes();
-    if (change.isFamilyDeletion()) {
-      familyDeletions.addFirst(row);
-    } else if (!change.isRange()) {
+    if (change.isFamilyDeletion() || !(change.isRange() || change.isLogData())) {
       PendingRow replaced = insertRow(row);
       if (replaced != null) {
-        replaced.isReplaced = true;
+        replaced.replacingTransactionNumber = transactionNumber;
         row.replaced = replaced;
       }
     }
@@ -196,13 +201,15 @@ public final class RowOverlay implements RowReader {
 
   private @Nullable PendingRow insertRow(PendingRow row) {
     RowKey key = row.change.key();
-    return buckets.computeIfAbsent(getBucketId(key), _ -> new TreeMap<>()).put(key, row);
+    return row.change.isFamilyDeletion()
+        ? latestFamilyDeletions.put(key.bytes()[0], row)
+        : buckets.computeIfAbsent(getBucketId(key), _ -> new TreeMap<>()).put(key, row);
   }
 
   private void removeRow(PendingRow row) {
     if (row.change.isFamilyDeletion()) {
-      familyDeletions.removeLastOccurrence(row);
-    } else if (!row.change.isRange()) {
+      latestFamilyDeletions.remove(row.change.key().bytes()[0]);
+    } else if (!row.change.isRange() && !row.change.isLogData()) {
       Integer bucketId = getBucketId(row.change.key());
       TreeMap<RowKey, PendingRow> bucket = requireNonNull(buckets.get(bucketId));
       bucket.remove(row.change.key());
@@ -214,14 +221,8 @@ public final class RowOverlay implements RowReader {
 
   /** Returns the ordinal of the latest pending deletion of the family of {@code key}, or -1. */
   private long findFamilyDeletion(RowKey key) {
-    if (!familyDeletions.isEmpty()) {
-      for (PendingRow deletion : familyDeletions) {
-        if (deletion.change.key().bytes()[0] == key.bytes()[0]) {
-          return deletion.ordinal;
-        }
-      }
-    }
-    return -1;
+    PendingRow deletion = latestFamilyDeletions.get(key.bytes()[0]);
+    return deletion == null ? -1 : deletion.ordinal;
   }
 
   private NavigableMap<RowKey, PendingRow> findRows(RowRange range) {
@@ -249,24 +250,5 @@ public final class RowOverlay implements RowReader {
       id = id << Byte.SIZE | (index < bytes.length ? bytes[index] & 0xff : 0);
     }
     return id;
-  }
-
-  private static final class PendingRow {
-    final RowChange change;
-    final long ordinal;
-
-    /** The earlier change to the same row, kept for a rollback until the entry is sealed. */
-    @Nullable PendingRow replaced;
-
-    boolean isReplaced;
-
-    PendingRow(RowChange change, long ordinal) {
-      this.change = change;
-      this.ordinal = ordinal;
-    }
-
-    long getSizeBytes() {
-      return ROW_OVERHEAD_BYTES + change.getEncodedSize();
-    }
   }
 }

@@ -21,7 +21,7 @@ public interface RowReader {
    * Returns a reader in which the rows of {@code ranges} stay as they are now, until {@code pin} is
    * released. Any thread may read it under a lease of {@code pin}.
    *
-   * @param ranges at most one range of each family
+   * @param ranges disjoint ranges, each within one family
    * @throws CacheMissException if this reader has no state that lasts
    */
   default RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {

@@ -1,0 +1,35 @@
+package io.rejoindb.records.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** A change in a {@link RowOverlay}. */
+final class PendingRow {
+  static final long NO_TRANSACTION = Long.MAX_VALUE;
+
+  private static final long ROW_OVERHEAD_BYTES = 128;
+
+  final RowChange change;
+  final long ordinal;
+  final long transactionNumber;
+
+  /** The earlier change to the same row, kept for a rollback until the entry is sealed. */
+  @Nullable PendingRow replaced;
+
+  /** The number of the transaction that has the next change to the same row. */
+  long replacingTransactionNumber = NO_TRANSACTION;
+
+  PendingRow(RowChange change, long ordinal, long transactionNumber) {
+    this.change = change;
+    this.ordinal = ordinal;
+    this.transactionNumber = transactionNumber;
+  }
+
+  boolean isReplaced() {
+    return replacingTransactionNumber != NO_TRANSACTION;
+  }
+
+  /** Annotations count only their bytes, so that they hardly lower a request's write limit. */
+  long getSizeBytes() {
+    return (change.isLogData() ? 0 : ROW_OVERHEAD_BYTES) + change.getEncodedSize();
+  }
+}

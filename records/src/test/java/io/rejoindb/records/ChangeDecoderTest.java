@@ -1,0 +1,203 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.keyspace.ChangeDecoder;
+import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.keyspace.CommittedTransaction;
+import io.rejoindb.records.keyspace.KeyChange;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.store.EntryPayload;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeDecoderTest {
+  private static final String LARGE_VALUE = "x".repeat(3 * ChunkedValue.CHUNK_BYTES);
+
+  private final MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+  private final LogicalState replayed = new LogicalState();
+  private final ChangeDecoder decoder = new ChangeDecoder();
+
+  /** The reference commits each request alone, which shows the state after each transaction. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void replayPassesThroughTheStateAfterEveryRequest(int seed) throws IOException {
+    boolean hasLargeValues = seed % 2 == 0;
+    CommandGenerator generator =
+        hasLargeValues ? CommandGenerator.createForLargeValues(seed) : new CommandGenerator(seed);
+    Random random = new Random(seed);
+    MemoryGroup reference = new MemoryGroup(GroupFormat.LATEST);
+    ArrayDeque<Map.Entry<Long, LogicalState>> expectedStates = new ArrayDeque<>();
+    Set<String> changeKinds = new HashSet<>();
+    for (int count = 0; count < 3000; count++) {
+      List<String> commands = generator.drawTransaction();
+      LogicalState before = LogicalState.readFrom(reference.openSnapshot());
+      group.executeRequest(commands);
+      reference.executeRequest(commands);
+      reference.commitEntry();
+      reference.log.clear();
+      LogicalState after = LogicalState.readFrom(reference.openSnapshot());
+      if (!after.equals(before)) {
+        expectedStates.add(Map.entry(reference.timeMillis, after));
+      }
+      if (random.nextInt(20) == 0) {
+        long elapsedMillis = random.nextInt(5) == 0 ? 150_000_000 : 1;
+        group.advanceTime(elapsedMillis);
+        reference.advanceTime(elapsedMillis);
+        for (CommittedTransaction transaction : decodeNewEntries()) {
+          LogicalState previous = new LogicalState(Map.copyOf(replayed.keys()));
+          replayed.applyTransaction(transaction);
+          if (!replayed.equals(previous)) {
+            assertThat(Map.entry(transaction.timeMillis(), replayed))
+                .isEqualTo(expectedStates.poll());
+          }
+          transaction.changes().forEach(change -> changeKinds.add(describeKind(change)));
+        }
+        assertThat(expectedStates).isEmpty();
+        assertThat(replayed).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
+      }
+    }
+    assertThat(changeKinds)
+        .contains("flush", "delete", "expire", "string", "hash", "hash update", "hash rename")
+        .containsAll(
+            hasLargeValues ? List.of("string update", "string rename") : List.of("string"));
+  }
+
+  /** Long transactions run in forks, and the values of several connections are staged in turn. */
+  @Test
+  void replayOfConcurrentConnectionsReproducesAFollower(@TempDir Path directory)
+      throws IOException {
+    CommandGenerator generator = CommandGenerator.createForLargeValues(7);
+    try (TestReplica leader = new TestReplica(directory.resolve("leader")).startServing();
+        TestReplica follower = new TestReplica(directory.resolve("follower"))) {
+      List<TestConnection> clients = Stream.generate(leader::connect).limit(4).toList();
+      int decodedCount = 0;
+      for (int round = 0; round < 30; round++) {
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int count = 0; count < 20; count++) {
+          List<Request> queued =
+              generator.drawTransaction().stream()
+                  .filter(command -> command.contains(" "))
+                  .map(TestConnection::parseRequest)
+                  .toList();
+          replies.addAll(
+              clients.get(count % clients.size()).send(List.of(Request.exec(queued, null))));
+        }
+        replies.forEach(TestConnection::getReply);
+        List<DataEntry> log = follower.catchUpWith(leader).getLog();
+        while (decodedCount < log.size()) {
+          decoder
+              .decodeEntry(log.get(decodedCount++).payload())
+              .forEach(replayed::applyTransaction);
+        }
+        assertThat(replayed).isEqualTo(follower.readSnapshot(LogicalState::readFrom));
+        leader.timeMillis.addAndGet(50_000_000);
+      }
+    }
+  }
+
+  @Test
+  void expiryPrecedesTheWriteThatFindsIt() throws IOException {
+    group.call("SET a 1 PX 5");
+    group.call("SET b 1 PX 5");
+    group.advanceTime(5);
+    decodeNewEntries();
+    group.executeRequest(List.of("SET a 2"));
+    group.deleteExpiredKeys();
+    group.call("PEXPIRE a 0");
+
+    assertThat(decodeNewEntries())
+        .map(transaction ->
+            transaction.changes().stream().map(ChangeDecoderTest::describeKind).toList())
+        .containsExactly(List.of("expire", "string"), List.of("expire"), List.of("delete"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SET a 2,0",
+    "HSET h f 1,0",
+    "INCR a;INCR a,0",
+    "SET a 2;SET b 2,4",
+    "DEL a,4",
+    "RJ.ONCE a t SET a 2,-1"
+  })
+  void entryIsHardlyLongerThanInTheReleasedFormat(String commands, int expectedExtraBytes) {
+    MemoryGroup released = new MemoryGroup(GroupFormat.CHUNKS);
+    for (MemoryGroup each : List.of(group, released)) {
+      each.call("SET a 1");
+      each.executeRequest(List.of(commands.split(";", -1)));
+    }
+    assertThat(group.commitEntry().length - released.commitEntry().length)
+        .isEqualTo(expectedExtraBytes);
+  }
+
+  @Test
+  void startDuringStagingNeedsASnapshot() throws IOException {
+    List<RowReader> snapshots = new ArrayList<>();
+    group.executeRequest(
+        List.of("SET a " + LARGE_VALUE),
+        () -> {
+          group.commitEntry();
+          snapshots.add(group.openSnapshot());
+        });
+    byte[] payload = group.commitEntry();
+
+    assertThatThrownBy(() -> new ChangeDecoder().decodeEntry(payload))
+        .hasMessageContaining("staged before");
+    ChangeDecoder resumed = new ChangeDecoder(snapshots.getLast());
+    assertThat(resumed.hasStagedValues()).isTrue();
+    resumed.decodeEntry(payload).forEach(replayed::applyTransaction);
+    assertThat(replayed).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
+    assertThat(resumed.hasStagedValues()).isFalse();
+  }
+
+  @Test
+  void entryOfAnEarlierFormatIsRefusedAndADigestMarkerHasNoChange() throws IOException {
+    byte[] payload = new MemoryGroup(GroupFormat.CHUNKS).commitEntry();
+    assertThatThrownBy(() -> decoder.decodeEntry(payload)).hasMessageContaining("format version 2");
+    assertThat(decoder.decodeEntry(EntryPayload.encodeDigestMarker())).isEmpty();
+  }
+
+  private List<CommittedTransaction> decodeNewEntries() throws IOException {
+    List<CommittedTransaction> transactions = new ArrayList<>();
+    for (DataEntry entry : group.log) {
+      transactions.addAll(decoder.decodeEntry(entry.payload()));
+    }
+    group.log.clear();
+    return transactions;
+  }
+
+  private static String describeKind(KeyChange change) {
+    return switch (change) {
+      case KeyChange.Flush _ -> "flush";
+      case KeyChange.Deletion deletion -> deletion.isExpiry() ? "expire" : "delete";
+      case KeyChange.StringWrite write -> "string" + describeBase(write.key(), write.baseKey());
+      case KeyChange.HashWrite write -> "hash" + describeBase(write.key(), write.baseKey());
+    };
+  }
+
+  private static String describeBase(byte[] key, byte @Nullable [] baseKey) {
+    return baseKey == null ? "" : Arrays.equals(key, baseKey) ? " update" : " rename";
+  }
+}

@@ -1,0 +1,155 @@
+package io.rejoindb.records;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.LargeValue;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** A keyspace on rows in memory. The test decides where each entry ends and each session starts. */
+final class MemoryGroup {
+  static final GroupSettings SETTINGS =
+      new GroupSettings(
+          new ClusterDimensions(1, 3, 0),
+          List.of(new SlotRange(0, HashSlots.SLOT_COUNT - 1)),
+          TokenPolicy.DEFAULT.window().toMillis());
+
+  final List<DataEntry> log = new ArrayList<>();
+  KeyspaceWriter keyspace;
+  long timeMillis = 1_800_000_000_000L;
+
+  private final MemoryRowStore store;
+  private RowOverlay overlay;
+
+  MemoryGroup(GroupFormat format) {
+    store = new MemoryRowStore(MemoryRowStore.createEmptyRows(format), LogIndex.ZERO, () -> false);
+    startSession();
+  }
+
+  /** Discards the open entry and all state outside the store, as a leader change does. */
+  void startSession() {
+    overlay = new RowOverlay(store.tryOpenResidentRows());
+    History history = History.createInitial(new HistoryId(new UUID(0, 0)));
+    keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
+    keyspace.getChunks().endStaging();
+    keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), 0);
+  }
+
+  /** Commits the open entry, opens the next, and returns the payload. */
+  byte[] commitEntry() {
+    LogPosition position = new LogPosition(new Term(1), store.getAppliedIndex().next());
+    log.add(new DataEntry(position, keyspace.sealEntry()));
+    try {
+      store.applyEntry(log.getLast());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    overlay.releaseOldestEntry();
+    return log.getLast().payload();
+  }
+
+  void advanceTime(long elapsedMillis) {
+    commitEntry();
+    timeMillis += elapsedMillis;
+    keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), elapsedMillis);
+  }
+
+  void activateLatestFormat() {
+    commitEntry();
+    keyspace.updateGroupState(new GroupState(GroupFormat.LATEST, SETTINGS));
+    commitEntry();
+  }
+
+  /** Executes {@code command} in an entry that is then committed. */
+  String call(String command) {
+    Reply reply = executeRequest(List.of(command)).getFirst();
+    commitEntry();
+    return TestConnection.format(reply);
+  }
+
+  List<Reply> executeRequest(List<String> commands) {
+    return executeRequest(commands, this::commitEntry);
+  }
+
+  /** Stages the large values of {@code commands}, and executes them as one transaction. */
+  List<Reply> executeRequest(List<String> commands, Runnable betweenChunks) {
+    List<byte[][]> requests = commands.stream().map(TestConnection::splitWords).toList();
+    List<LargeValue> largeValues = new ArrayList<>();
+    for (byte[][] words : requests) {
+      for (byte[] value : findCommand(words).listLargeValues(words)) {
+        byte[] key = words[findCommand(words).getKeyPositions().first()];
+        largeValues.add(new LargeValue(HashSlots.computeSlot(key), value));
+      }
+    }
+    if (!largeValues.isEmpty()) {
+      keyspace.getChunks().beginStaging(largeValues);
+      while (!keyspace.getChunks().stageNextChunk()) {
+        betweenChunks.run();
+      }
+    }
+    keyspace.beginRequest(null);
+    List<Reply> replies = requests.stream().map(this::executeCommand).toList();
+    keyspace.getChunks().endStaging();
+    return replies;
+  }
+
+  /** Deletes each expired key in a request of its own, and returns their number. */
+  int deleteExpiredKeys() {
+    List<byte[]> keys = keyspace.findExpiredKeys(timeMillis);
+    for (byte[] key : keys) {
+      keyspace.beginRequest(null);
+      assertThat(keyspace.peekRecord(key)).isNull();
+    }
+    return keys.size();
+  }
+
+  RowReader openSnapshot() {
+    return store.tryOpenSnapshot();
+  }
+
+  Map<RowKey, byte[]> getRows(RowRange range) {
+    return store.getRows().subMap(range.start(), range.end());
+  }
+
+  private Reply executeCommand(byte[][] words) {
+    Reply error = findCommand(words).validate(words);
+    try {
+      return error != null ? error : findCommand(words).execute(keyspace, words);
+    } catch (CommandException failure) {
+      return failure.toReply();
+    }
+  }
+
+  private static Command findCommand(byte[][] words) {
+    return requireNonNull(CommandTable.find(words[0]));
+  }
+}
