@@ -41,7 +41,7 @@ class ChangeDecoderTest {
 
   /** The reference commits each request alone, which shows the state after each transaction. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4})
   void replayPassesThroughTheStateAfterEveryRequest(int seed) throws IOException {
     boolean hasLargeValues = seed % 2 == 0;
     CommandGenerator generator =

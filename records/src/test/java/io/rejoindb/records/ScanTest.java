@@ -4,6 +4,7 @@ import static io.rejoindb.records.TestConnection.format;
 import static io.rejoindb.records.TestConnection.getElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,24 @@ class ScanTest extends ServingFixture {
     assertThat(scanWithFailovers("SCAN %s COUNT 50")).containsExactlyInAnyOrderElementsOf(keys);
     assertThat(scanWithFailovers("SCAN %s MATCH {t}1?"))
         .containsExactly("{t}10", "{t}12", "{t}14", "{t}16", "{t}18");
+  }
+
+  @Test
+  void pageEndsAmongExpiredKeysAndTheScanStillFindsEveryLiveKey() {
+    MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+    group.executeRequest(
+        IntStream.range(0, 2500).mapToObj("SET {t}%04d v PX 1"::formatted).toList());
+    group.call("MSET {t}1500 v {t}z v");
+    group.advanceTime(1);
+
+    List<String> pages = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<Reply> page = getElements(group.executeRequest(List.of("SCAN " + cursor)).getFirst());
+      cursor = format(page.getFirst());
+      pages.add(format(page.getLast()));
+    } while (!cursor.equals("0"));
+    assertThat(pages).containsExactly("[]", "[{t}1500]", "[{t}z]");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.acceptance.fixture.StoreDirectories;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.store.RowFamily;
@@ -18,11 +19,9 @@ import io.rejoindb.testbed.load.LoadOptions;
 import io.rejoindb.testbed.load.LoadOptions.WorkloadKind;
 import io.rejoindb.testbed.load.Pacing;
 import io.rejoindb.testbed.load.ValueSizes;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,12 +84,8 @@ class LargeValuesTest {
   }
 
   private static void assertHasNoChunk(Path volume) throws Exception {
-    Path currentFile;
-    try (Stream<Path> files = Files.walk(volume)) {
-      currentFile = files.filter(path -> path.endsWith("CURRENT")).findFirst().orElseThrow();
-    }
     RocksDB.loadLibrary();
-    try (RocksDB database = RocksDB.openReadOnly(currentFile.getParent().toString());
+    try (RocksDB database = RocksDB.openReadOnly(StoreDirectories.findInVolume(volume).toString());
         RocksIterator rows = database.newIterator()) {
       rows.seek(new byte[] {RowFamily.CHUNK.getPrefix()});
       assertThat(rows.key()).containsExactly(RowFamily.METADATA.getPrefix());

@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.StoreDirectories;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.cluster.Treatment;
+import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -48,8 +56,28 @@ class SampleVolumesTest {
   }
 
   @Test
-  void volumesOfTheFirstReleaseOpenWhole() throws Exception {
-    assertOpensWhole(RELEASE_ARCHIVE, true);
+  void volumesOfTheFirstReleaseOpenWholeAndMigrate() throws Exception {
+    LocalCluster cluster = assertOpensWhole(RELEASE_ARCHIVE, true);
+    boolean isMigrated = false;
+    for (int restartCount = 0; !isMigrated; restartCount++) {
+      assertThat(restartCount).as("restarts during the migration").isLessThan(10);
+      cluster.stopAll();
+      isMigrated =
+          isMigrated(cluster.getVolumes().getVolume(LAYOUT.getMemberName(new GroupId(0), 0)));
+      cluster.startAll();
+      cluster.waitUntilHealthy();
+      assertRecordsIntact(clusters.connect(cluster), true);
+      assertReplicasAgree(cluster);
+    }
+  }
+
+  private boolean isMigrated(Path volume) throws IOException {
+    Path directory = clusters.createDirectory();
+    Directories.copyTree(StoreDirectories.findInVolume(volume), directory.resolve("store"));
+    try (LocalDisk disk = LocalDisk.lock(directory);
+        StateStore store = RocksStoreFactory.createOffline().open(disk, "store")) {
+      return SlotRows.canTransferSlots(((RocksStateStore) store).getLatestRows());
+    }
   }
 
   @Test
@@ -95,7 +123,8 @@ class SampleVolumesTest {
     assertOpensWhole(archiveFile, true);
   }
 
-  private void assertOpensWhole(Path archiveFile, boolean hasChunkedRecords) throws Exception {
+  private LocalCluster assertOpensWhole(Path archiveFile, boolean hasChunkedRecords)
+      throws Exception {
     // The new cluster supplies free ports and secrets, and the archive everything else.
     LocalCluster template = clusters.create(LAYOUT, 0, Map.of());
     Path configFile = template.getConfig().getFile();
@@ -108,6 +137,7 @@ class SampleVolumesTest {
     LocalCluster cluster = assertStartsWhole(configFile, template.getOptions(), hasChunkedRecords);
     assertThat(cluster.getAllProcesses())
         .allSatisfy(process -> assertThat(process.findTreatment()).contains(Treatment.ADMITTED));
+    return cluster;
   }
 
   private LocalCluster assertStartsWhole(

@@ -21,6 +21,9 @@ final class ScanCommands {
   /** A page takes up to this many more keys than were asked for, to end at the end of a slot. */
   private static final int MAX_OVERSHOOT_COUNT = 16;
 
+  /** A page ends after this many keys that have expired but are not deleted yet. */
+  private static final int MAX_EXPIRED_COUNT = 1000;
+
   private static final int RANDOM_SAMPLE_SIZE = 64;
   private static final ScanCursors CURSORS = new ScanCursors();
 
@@ -40,16 +43,23 @@ final class ScanCommands {
         findCandidates(options.pattern()).startAt(CURSORS.findStart(keyspace, options.cursor()));
     List<Reply> keys = new ArrayList<>();
     long visitedCount = 0;
+    int expiredCount = 0;
     long pageBytes = 0;
     int previousSlot = -1;
     try (RecordCursor records = keyspace.openCursor(range, ScanOrder.ASCENDING)) {
-      for (StoredRecord record; (record = records.readNextHeader()) != null; visitedCount++) {
+      for (StoredRecord record; (record = records.readNextStoredHeader()) != null; ) {
         boolean isFirstInSlot = record.getSlot() != previousSlot;
         if (visitedCount >= options.count() + (isFirstInSlot ? 0 : MAX_OVERSHOOT_COUNT)
+            || expiredCount >= MAX_EXPIRED_COUNT
             || pageBytes >= ScanOptions.MAX_PAGE_BYTES) {
           return Replies.ofScanPage(CURSORS.createCursor(record, isFirstInSlot), keys);
         }
         previousSlot = record.getSlot();
+        if (records.isExpired(record)) {
+          expiredCount++;
+          continue;
+        }
+        visitedCount++;
         byte[] key = record.getKey();
         if (options.pattern().matches(keyspace, key)
             && (options.typeName() == null || options.typeName().equals(record.getTypeName()))) {

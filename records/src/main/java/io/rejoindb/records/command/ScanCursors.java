@@ -58,7 +58,7 @@ final class ScanCursors {
     }
     RowRange slotRange = RowRange.ofPrefix(slotStart.bytes());
     try (RecordCursor records = keyspace.openCursor(slotRange, ScanOrder.ASCENDING)) {
-      for (StoredRecord record; (record = records.readNextHeader()) != null; ) {
+      for (StoredRecord record; (record = records.readNextStoredHeader()) != null; ) {
         if (computeCursor(record) == cursor) {
           return record.rowKey();
         }

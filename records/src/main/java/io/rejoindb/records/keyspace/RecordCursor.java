@@ -15,14 +15,23 @@ public final class RecordCursor implements AutoCloseable {
 
   /** Returns the next record, whose body may be missing, or null at the end. */
   public @Nullable StoredRecord readNextHeader() {
-    while (rows.advance()) {
-      StoredRecord header =
-          new StoredRecord(rows.getKey(), rows.getValuePrefix(StoredRecord.HEADER_SIZE));
-      if (!keyspace.isExpired(header)) {
+    for (StoredRecord header; (header = readNextStoredHeader()) != null; ) {
+      if (!isExpired(header)) {
         return header;
       }
     }
     return null;
+  }
+
+  /** Like {@link #readNextHeader}, but also returns expired records, and so reads only one row. */
+  public @Nullable StoredRecord readNextStoredHeader() {
+    return rows.advance()
+        ? new StoredRecord(rows.getKey(), rows.getValuePrefix(StoredRecord.HEADER_SIZE))
+        : null;
+  }
+
+  public boolean isExpired(StoredRecord header) {
+    return keyspace.isExpired(header);
   }
 
   /** Returns the record of the last {@code header}, like {@link KeyspaceReader#peekRecord}. */

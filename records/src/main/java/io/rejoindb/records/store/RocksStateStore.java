@@ -37,6 +37,11 @@ public final class RocksStateStore implements StateStore, RowStore {
   /** Entries are combined into one write until it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
+  /**
+   * RocksDB limits a memtable's range deletions only between writes, and each entry may add some.
+   */
+  private static final int MAX_BATCH_ENTRY_COUNT = 64;
+
   private final Function<String, Path> pathResolver;
   private final RocksDB database;
   private final RocksOptions options;
@@ -100,7 +105,7 @@ public final class RocksStateStore implements StateStore, RowStore {
       batch.add(entry);
       batchBytes += entry.estimateByteCount();
       boolean isMarker = hasKind(entry, EntryPayload.KIND_DIGEST_MARKER);
-      if (isMarker || batchBytes >= TARGET_BATCH_BYTES) {
+      if (isMarker || batchBytes >= TARGET_BATCH_BYTES || batch.size() >= MAX_BATCH_ENTRY_COUNT) {
         applyBatch(batch, isMarker);
         batch.clear();
         batchBytes = 0;
@@ -297,16 +302,22 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   @Override
   public void requestFlush() throws IOException {
+    try {
+      startFlush();
+    } catch (RocksDBException failure) {
+      // RocksDB rejects the request while it has stopped writes for a compaction backlog.
+      if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.TryAgain) {
+        throw RocksFailures.translate(failure);
+      }
+    }
+  }
+
+  void startFlush() throws RocksDBException {
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       // Requests repeat until the flush ends. Each would seal a memtable, until writes stop.
       if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
         database.flush(flushOptions);
-      }
-    } catch (RocksDBException failure) {
-      // RocksDB rejects the request while it has stopped writes for a compaction backlog.
-      if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.TryAgain) {
-        throw RocksFailures.translate(failure);
       }
     }
   }

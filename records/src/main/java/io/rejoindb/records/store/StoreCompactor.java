@@ -14,7 +14,8 @@ import org.rocksdb.Status;
 
 /**
  * Compacts the whole store in two cases that RocksDB leaves alone: most keys have been deleted and
- * few writes follow, or flushes have left many small blob files.
+ * few writes follow, or flushes have left many small blob files. It also flushes a memtable with
+ * many tombstones, which RocksDB can compact away only once they are in a file.
  */
 final class StoreCompactor {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -111,6 +112,10 @@ final class StoreCompactor {
 
   private void compactIfDue() {
     try {
+      if (database.getLongProperty("rocksdb.num-deletes-active-mem-table")
+          >= RocksOptions.MAX_TOMBSTONE_RUN_LENGTH) {
+        store.startFlush();
+      }
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);

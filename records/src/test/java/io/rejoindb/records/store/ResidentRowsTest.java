@@ -3,15 +3,7 @@ package io.rejoindb.records.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rejoindb.consensus.model.DataEntry;
-import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.Term;
-import io.rejoindb.storage.AppliedState;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,43 +11,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /** A read that may not use the disk must give the right result or a miss, never "no such row". */
-class ResidentRowsTest {
+class ResidentRowsTest extends RocksStoreFixture {
   private static final RowRange ALL_ROWS = RowFamily.RECORD.getRange();
-
-  @TempDir Path directory;
-  private RocksDB database;
-  private RocksStateStore store;
-
-  @BeforeEach
-  void openStore() throws RocksDBException {
-    RocksDB.loadLibrary();
-    RocksOptions options = new RocksOptions(1 << 20);
-    options.addPacer();
-    database = RocksDB.open(options.getOptions(), directory.toString());
-    AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
-    store =
-        new RocksStateStore(
-            directory::resolve,
-            database,
-            options,
-            row,
-            new RowCache(0),
-            RocksStoreFactory.OFFLINE_LISTENER);
-  }
-
-  @AfterEach
-  void closeStore() {
-    store.close();
-  }
 
   @Test
   void flushedRowIsAMissUntilItsBlockHasBeenRead() throws Exception {
@@ -129,18 +91,6 @@ class ResidentRowsTest {
       }
     }
     return rows;
-  }
-
-  private static RowKey createKey(int id) {
-    return RowKey.of(RowFamily.RECORD.allocateKey(Integer.BYTES).putInt(id));
-  }
-
-  private LogEntry applyChanges(List<RowChange> changes) throws IOException {
-    LogPosition position = new LogPosition(new Term(1), store.getAppliedIndex().next());
-    LogEntry entry =
-        new DataEntry(position, EntryPayload.encodeChanges(GroupFormat.LATEST, changes));
-    store.apply(List.of(entry));
-    return entry;
   }
 
   private void flushMemtable() throws RocksDBException {

@@ -1,0 +1,60 @@
+package io.rejoindb.records.store;
+
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.storage.AppliedState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Gives each test a store without a row cache, and the database under it. */
+abstract class RocksStoreFixture {
+  @TempDir Path directory;
+  RocksDB database;
+  RocksStateStore store;
+
+  @BeforeEach
+  void openStore() throws RocksDBException {
+    RocksDB.loadLibrary();
+    RocksOptions options = new RocksOptions(1 << 20);
+    options.addPacer();
+    database = RocksDB.open(options.getOptions(), directory.toString());
+    AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
+    store =
+        new RocksStateStore(
+            directory::resolve,
+            database,
+            options,
+            row,
+            new RowCache(0),
+            RocksStoreFactory.OFFLINE_LISTENER);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  static RowKey createKey(int id) {
+    return RowKey.of(RowFamily.RECORD.allocateKey(Integer.BYTES).putInt(id));
+  }
+
+  final LogEntry applyChanges(List<RowChange> changes) throws IOException {
+    return applyPayload(EntryPayload.encodeChanges(GroupFormat.LATEST, changes));
+  }
+
+  final LogEntry applyPayload(byte[] payload) throws IOException {
+    LogEntry entry =
+        new DataEntry(new LogPosition(new Term(1), store.getAppliedIndex().next()), payload);
+    store.apply(List.of(entry));
+    return entry;
+  }
+}

@@ -1,0 +1,67 @@
+package io.rejoindb.records.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.GroupFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class TombstoneTest extends RocksStoreFixture {
+  @Test
+  void repeatedFamilyDeletionsOfOneEntryAreAppliedOnce() throws IOException {
+    RowOverlay overlay = new RowOverlay(store.getLatestRows());
+    for (int id = 0; id < 1000; id++) {
+      if (id % 10 == 0) {
+        overlay.beginTransaction();
+      }
+      overlay.deleteUnreachableRows(new RowRange(createKey(id), createKey(id + 1)));
+      overlay.deleteFamily(RowFamily.RECORD);
+      overlay.putRow(createKey(id), new byte[1]);
+    }
+    int savepoint = overlay.createSavepoint();
+    overlay.deleteFamily(RowFamily.RECORD);
+    overlay.rollBack(savepoint);
+    applyPayload(overlay.sealEntry(GroupFormat.LATEST));
+
+    assertThat(database.getLatestSequenceNumber())
+        .as("changes: a deletion, a put and the applied position")
+        .isEqualTo(3);
+    for (RowReader rows : List.of(overlay, store.getLatestRows())) {
+      assertThat(rows.getValue(createKey(998))).isNull();
+      assertThat(rows.getValue(createKey(999))).isNotNull();
+    }
+  }
+
+  /** The smaller count fits in the memtable. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 200_000})
+  void runOfTombstonesIsRemovedWithoutAScanOrAFurtherWrite(int rowCount) throws Exception {
+    List<RowKey> keys =
+        IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
+    applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
+    applyChanges(keys.stream().map(RowChange::delete).toList());
+
+    while (hasLongTombstoneRun()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private boolean hasLongTombstoneRun() {
+    try (RocksCursor rows =
+        RocksCursor.open(
+            database,
+            null,
+            RowFamily.RECORD.getRange(),
+            ScanOrder.ASCENDING,
+            RocksOptions.MAX_TOMBSTONE_RUN_LENGTH)) {
+      assertThat(rows.advance()).isFalse();
+      return rows.hasHitSkipLimit();
+    }
+  }
+}
