@@ -117,13 +117,18 @@ class ChangeDecoderTest {
     }
   }
 
-  @Test
-  void expiryPrecedesTheWriteThatFindsIt() throws IOException {
+  @ParameterizedTest(name = "in a fork: {0}")
+  @ValueSource(booleans = {false, true})
+  void expiryPrecedesTheWriteThatFindsIt(boolean isInFork) throws IOException {
     group.call("SET a 1 PX 5");
     group.call("SET b 1 PX 5");
     group.advanceTime(5);
     decodeNewEntries();
-    group.executeRequest(List.of("SET a 2"));
+    if (isInFork) {
+      group.executeInFork("SET a 2");
+    } else {
+      group.executeRequest(List.of("SET a 2"));
+    }
     group.deleteExpiredKeys();
     group.call("PEXPIRE a 0");
 

@@ -17,6 +17,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.records.keyspace.TokenPolicy;
@@ -31,6 +32,7 @@ import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -117,9 +119,18 @@ final class MemoryGroup {
       }
     }
     keyspace.beginRequest(null);
-    List<Reply> replies = requests.stream().map(this::executeCommand).toList();
+    List<Reply> replies = requests.stream().map(words -> executeCommand(keyspace, words)).toList();
     keyspace.getChunks().endStaging();
     return replies;
+  }
+
+  void executeInFork(String command) {
+    KeyspaceFork fork = keyspace.getForks().openFork(new BitSet(), 100, false);
+    commitEntry();
+    executeCommand(fork.openWriter(openSnapshot()), TestConnection.splitWords(command));
+    keyspace.beginRequest(null);
+    assertThat(keyspace.getForks().tryMergeFork(fork)).isTrue();
+    keyspace.getForks().closeFork(fork);
   }
 
   /** Deletes each expired key in a request of its own, and returns their number. */
@@ -140,7 +151,7 @@ final class MemoryGroup {
     return store.getRows().subMap(range.start(), range.end());
   }
 
-  private Reply executeCommand(byte[][] words) {
+  private static Reply executeCommand(KeyspaceWriter keyspace, byte[][] words) {
     Reply error = findCommand(words).validate(words);
     try {
       return error != null ? error : findCommand(words).execute(keyspace, words);
