@@ -20,6 +20,7 @@ import org.rocksdb.Status;
 final class StoreCompactor {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final long MIN_RECLAIMED_BYTES = 1 << 20;
+  private static final long UNKNOWN = -1;
   private static final int KEY_COUNT_DROP_FACTOR = 4;
   private static final int TOLERATED_BLOB_FILE_COUNT = 32;
 
@@ -47,8 +48,13 @@ final class StoreCompactor {
   /** Confined to the apply thread. */
   private long bytesSinceSample;
 
-  /** The size after the last compaction that left no key. Tokens take space too. */
-  private long emptySizeBytes;
+  /**
+   * The store at the first poll or after the last compaction. That size counts as live until those
+   * keys are gone, since a few large hashes, or tokens, can outweigh any number of transient keys.
+   */
+  private long baselineSizeBytes;
+
+  private long baselineKeyCount = UNKNOWN;
 
   /** The sequence number at which most keys were first seen deleted, or 0 while they are not. */
   private long deletionSequence;
@@ -119,14 +125,24 @@ final class StoreCompactor {
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
+      if (baselineKeyCount == UNKNOWN) {
+        baselineKeyCount = peakCount;
+        baselineSizeBytes = keyCount == 0 ? 0 : sizeBytes;
+      }
+      baselineSizeBytes =
+          keyCount * KEY_COUNT_DROP_FACTOR < baselineKeyCount
+              ? 0
+              : Math.min(baselineSizeBytes, sizeBytes);
       boolean isMostlyDeleted =
-          sizeBytes > MIN_RECLAIMED_BYTES
-              && (keyCount * KEY_COUNT_DROP_FACTOR < peakCount
-                  || (keyCount == 0 && sizeBytes > 2 * emptySizeBytes));
+          sizeBytes > Math.max(MIN_RECLAIMED_BYTES, 2 * baselineSizeBytes)
+              && (keyCount * KEY_COUNT_DROP_FACTOR < peakCount || keyCount == 0);
       boolean isFragmented =
           database.getLongProperty("rocksdb.num-blob-files")
               > TOLERATED_BLOB_FILE_COUNT + sizeBytes / STORE_BYTES_PER_BLOB_FILE;
-      long liveBytes = isMostlyDeleted ? sizeBytes / (peakCount + 1) * keyCount : sizeBytes;
+      long liveBytes =
+          isMostlyDeleted
+              ? Math.max(baselineSizeBytes, sizeBytes / (peakCount + 1) * keyCount)
+              : sizeBytes;
       if (!isMostlyDeleted) {
         deletionSequence = 0;
       } else if (deletionSequence == 0) {
@@ -138,7 +154,8 @@ final class StoreCompactor {
         compactAllRows();
         deletionSequence = 0;
         peakKeyCount.compareAndSet(peakCount, keyCount);
-        emptySizeBytes = readKeyCount() == 0 && keyCount == 0 ? store.getSizeBytes() : 0;
+        baselineSizeBytes = store.getSizeBytes();
+        baselineKeyCount = Math.max(peakKeyCount.get(), readKeyCount());
       }
     } catch (RocksDBException failure) {
       // A cancellation or a full disk leaves the store intact. The next write reports a bad disk.

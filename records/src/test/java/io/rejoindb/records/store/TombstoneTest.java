@@ -3,7 +3,9 @@ package io.rejoindb.records.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ class TombstoneTest extends RocksStoreFixture {
   @ParameterizedTest
   @ValueSource(ints = {20_000, 200_000})
   void runOfTombstonesIsRemovedWithoutAScanOrAFurtherWrite(int rowCount) throws Exception {
+    applyKeyCount(1); // An empty store would be compacted as a whole.
     List<RowKey> keys =
         IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
     applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
@@ -50,6 +53,29 @@ class TombstoneTest extends RocksStoreFixture {
     while (hasLongTombstoneRun()) {
       Thread.sleep(50);
     }
+  }
+
+  @Test
+  void transientKeysBesideLargeRecordsDoNotRepeatAFullCompaction() throws Exception {
+    applyKeyCount(100);
+    applyChanges(List.of(RowChange.put(createKey(0), new byte[3 << 19])));
+    applyKeyCount(1);
+    while (database.getLiveFilesMetaData().stream().noneMatch(file -> file.level() > 0)) {
+      Thread.sleep(50);
+    }
+    Thread.sleep(StoreCompactor.POLL_INTERVAL);
+    LogIndex flushedIndex = store.getFlushedIndex();
+
+    for (int keyCount : new int[] {100, 1}) {
+      applyKeyCount(keyCount);
+      Thread.sleep(StoreCompactor.POLL_INTERVAL.plusMillis(500));
+    }
+    assertThat(store.getFlushedIndex()).isEqualTo(flushedIndex);
+  }
+
+  private void applyKeyCount(long keyCount) throws IOException {
+    byte[] row = ByteBuffer.allocate(Long.BYTES).putLong(keyCount).array();
+    applyChanges(List.of(RowChange.put(RowKey.of(RowFamily.METADATA.allocateKey(0)), row)));
   }
 
   private boolean hasLongTombstoneRun() {
