@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,7 +92,12 @@ class GroupStateTest {
       activateFormat(leader);
       assertCatchUpFails(leader, 1, "the group has groups = 2");
     }
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     assertThatThrownBy(() -> openReplica("leader", 3)).hasMessageContaining("owns slots [0-8191]");
+    assertThat(Thread.getAllStackTraces().keySet())
+        .as("threads that would read the closed database")
+        .filteredOn(thread -> thread.getName().equals("store-compactor"))
+        .isSubsetOf(earlierThreads);
   }
 
   @Test

@@ -80,6 +80,10 @@ public final class RocksStateStore implements StateStore, RowStore {
     tuner = new WriteRateTuner(database, options.getPacer());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
     compactor = new StoreCompactor(database, this, tuner.getBlobCollection(), digests, listener);
+  }
+
+  /** From here on, only {@link #close} may close the database. */
+  void startCompactor() {
     compactor.start();
   }
 

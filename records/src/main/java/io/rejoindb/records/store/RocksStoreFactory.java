@@ -131,6 +131,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
         options.close();
       }
     }
+    store.startCompactor();
     listener.onOpened(store);
     return store;
   }

@@ -118,10 +118,7 @@ final class StoreCompactor {
 
   private void compactIfDue() {
     try {
-      if (database.getLongProperty("rocksdb.num-deletes-active-mem-table")
-          >= RocksOptions.MAX_TOMBSTONE_RUN_LENGTH) {
-        store.startFlush();
-      }
+      scheduleTombstoneRemoval();
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
@@ -165,6 +162,16 @@ final class StoreCompactor {
     } catch (IOException failure) {
       listener.onFailure(new StoreException(failure));
     }
+  }
+
+  private void scheduleTombstoneRemoval() throws RocksDBException {
+    if (database.getLongProperty("rocksdb.num-deletes-active-mem-table")
+        >= RocksOptions.MAX_TOMBSTONE_RUN_LENGTH) {
+      store.startFlush();
+    }
+    // A file can be moved to the last level unchanged. RocksDB looks for tombstones there only when
+    // a snapshot is released, and a follower takes none.
+    database.releaseSnapshot(database.getSnapshot());
   }
 
   /** Such a snapshot would keep the deleted rows through a compaction. */

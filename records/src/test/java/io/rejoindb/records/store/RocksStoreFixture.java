@@ -36,6 +36,7 @@ abstract class RocksStoreFixture {
             row,
             new RowCache(0),
             RocksStoreFactory.OFFLINE_LISTENER);
+    store.startCompactor();
   }
 
   @AfterEach
