@@ -27,7 +27,7 @@ final class FormatMigrator {
   void startStepIfDue(long nowNanos) {
     if (isMigrating()
         && nowNanos - nextStepNanos >= 0
-        && queue.requests.isEmpty()
+        && queue.isEmpty()
         && queue.unappliedWorkBytes == 0) {
       nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
       scheduler.addRequests(

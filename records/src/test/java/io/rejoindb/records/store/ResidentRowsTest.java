@@ -12,8 +12,6 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDBException;
 
 /** A read that may not use the disk must give the right result or a miss, never "no such row". */
 class ResidentRowsTest extends RocksStoreFixture {
@@ -91,11 +89,5 @@ class ResidentRowsTest extends RocksStoreFixture {
       }
     }
     return rows;
-  }
-
-  private void flushMemtable() throws RocksDBException {
-    try (FlushOptions options = new FlushOptions()) {
-      database.flush(options);
-    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -46,6 +47,12 @@ abstract class RocksStoreFixture {
 
   static RowKey createKey(int id) {
     return RowKey.of(RowFamily.RECORD.allocateKey(Integer.BYTES).putInt(id));
+  }
+
+  final void flushMemtable() throws RocksDBException {
+    try (FlushOptions options = new FlushOptions()) {
+      database.flush(options);
+    }
   }
 
   final LogEntry applyChanges(List<RowChange> changes) throws IOException {

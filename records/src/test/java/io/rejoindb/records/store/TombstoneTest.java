@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(120)
+@Timeout(60)
 class TombstoneTest extends RocksStoreFixture {
   @Test
   void repeatedFamilyDeletionsOfOneEntryAreAppliedOnce() throws IOException {
@@ -48,6 +48,7 @@ class TombstoneTest extends RocksStoreFixture {
     List<RowKey> keys =
         IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
     applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
+    flushMemtable(); // RocksDB moves the first file of a store to the last level unchanged.
     applyChanges(keys.stream().map(RowChange::delete).toList());
 
     while (hasLongTombstoneRun()) {
