@@ -41,11 +41,14 @@ class GroupUpdaterTest {
 
   @Test
   void finalizesOnceAndShowsTheFormat() {
-    assertThat(formatStatus()).contains("format 1)", "max format 3", "finalize-upgrade");
+    assertThat(formatStatus())
+        .contains("format 1)", "max format " + GroupFormat.LATEST, "finalize-upgrade");
     finalizeUpgrade(Duration.ofMinutes(1));
     finalizeUpgrade(Duration.ofMinutes(1));
     assertThat(cluster.sentActions).hasSize(1);
-    assertThat(formatStatus()).contains("format 3)").doesNotContain("finalize-upgrade");
+    assertThat(formatStatus())
+        .contains("format " + GroupFormat.LATEST + ")")
+        .doesNotContain("finalize-upgrade");
   }
 
   /** Index 0 is the leader, and index 5 the witness. */
@@ -53,7 +56,8 @@ class GroupUpdaterTest {
   @ValueSource(ints = {0, 3, 5})
   void waitsForAnEarlierBuild(int processIndex) {
     getProcess(processIndex).configuration = null;
-    assertFinalizationWaits(getProcess(processIndex).name + " runs a build without format 3");
+    assertFinalizationWaits(
+        getProcess(processIndex).name + " runs a build without format " + GroupFormat.LATEST);
   }
 
   @ParameterizedTest
