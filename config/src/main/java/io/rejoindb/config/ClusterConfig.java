@@ -45,8 +45,8 @@ public final class ClusterConfig {
 
   /** Returns a setting's value or default. It parses on each call: keep it off request paths. */
   public <T> T get(Setting<T> setting) {
-    Object value =
-        table.contains(setting.key()) ? table.get(setting.key()) : setting.defaultValue();
+    Object explicitValue = findExplicitValue(setting);
+    Object value = explicitValue != null ? explicitValue : setting.defaultValue();
     if (value == null) {
       throw new ConfigException(file + ": the required setting " + setting.key() + " is missing");
     }
@@ -59,7 +59,8 @@ public final class ClusterConfig {
 
   /** Returns the TOML value that the file gives {@code setting}, or null if it gives none. */
   @Nullable Object findExplicitValue(Setting<?> setting) {
-    return table.get(setting.key());
+    // Given a dotted key, the library would run its parser on it.
+    return table.get(List.of(setting.key().split("\\.", -1)));
   }
 
   public Path getFile() {

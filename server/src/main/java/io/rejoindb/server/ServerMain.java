@@ -1,11 +1,12 @@
 package io.rejoindb.server;
 
+import io.netty.channel.ChannelInitializer;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.lifecycle.ServerProcess;
 import io.rejoindb.server.transport.Credentials;
+import io.rejoindb.server.transport.UncachedDns;
 import io.rejoindb.storage.disk.LocalDisk;
-import java.security.Security;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -36,16 +37,21 @@ public final class ServerMain {
     return exitCode.join().getValue();
   }
 
-  /** Sets JVM-wide options, and starts the one-time work that needs no configuration. */
+  /** Starts the one-time work that needs no configuration. */
   public static void prepareJvm(MemberKind kind) {
     Thread.Builder preloadThreads = Thread.ofPlatform().name("preload").daemon();
     if (kind == MemberKind.DATA) {
       preloadThreads.start(ServerMain::loadNativeCode);
     }
-    // A name may point to another address at any time.
-    Security.setProperty("networkaddress.cache.ttl", "0");
-    Security.setProperty("networkaddress.cache.negative.ttl", "0");
-    preloadThreads.start(Credentials::loadProviders);
+    preloadThreads.start(ServerMain::prepareNetwork);
+  }
+
+  /** Overlaps what the network needs with the parsing of the configuration. */
+  private static void prepareNetwork() {
+    UncachedDns.initializeClass();
+    Credentials.loadProviders();
+    // Netty reads this annotation at the first bind, for which the JDK generates proxy classes.
+    var _ = ChannelInitializer.class.getAnnotations();
   }
 
   /** Overlaps what the volume needs with the start of the network. */

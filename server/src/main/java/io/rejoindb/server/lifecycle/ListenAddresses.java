@@ -5,6 +5,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.transport.UncachedDns;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,7 +44,7 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
   private static InetAddress resolveLocalHost(Address address) {
     List<InetAddress> hosts;
     try {
-      hosts = List.of(InetAddress.getAllByName(address.host()));
+      hosts = UncachedDns.lookUpHost(address.host());
     } catch (UnknownHostException e) {
       throw new TemporaryConfigException(
           "cannot listen on " + address + ": the host name does not resolve", e);

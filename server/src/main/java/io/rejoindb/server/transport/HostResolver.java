@@ -44,7 +44,7 @@ final class HostResolver {
 
   private static List<InetAddress> lookUpHost(String host) {
     try {
-      return List.of(InetAddress.getAllByName(host));
+      return UncachedDns.lookUpHost(host);
     } catch (UnknownHostException e) {
       throw new UncheckedIOException(e);
     }
