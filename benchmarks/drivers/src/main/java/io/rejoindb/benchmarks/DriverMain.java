@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       FloorCommand.class,
       RollbackCommand.class,
       OperationsCommand.class,
+      FairnessCommand.class,
       ExactlyOnceCommand.class
     })
 public final class DriverMain {

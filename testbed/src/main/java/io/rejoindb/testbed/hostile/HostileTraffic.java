@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,11 +14,9 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
-import org.HdrHistogram.Histogram;
 
 /** Runs bursts of hostile connections against one leader, beside a probe of small requests. */
 public final class HostileTraffic {
@@ -27,7 +24,6 @@ public final class HostileTraffic {
   private static final int ABANDONED_SIZE_FACTOR = 64;
 
   private static final int PROBE_VALUE_BYTES = 20_000;
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(5);
 
   private final InetSocketAddress leader;
   private final HostileOptions options;
@@ -41,9 +37,6 @@ public final class HostileTraffic {
   private final LongAdder completedCount = new LongAdder();
   private final LongAdder refusedCount = new LongAdder();
   private final LongAdder evictedCount = new LongAdder();
-  private final List<String> probeRefusals = new ArrayList<>();
-  private final Histogram probeLatencyMicros = new Histogram(3);
-  private volatile boolean isFinished;
 
   private record Burst(RequestPattern pattern, ClientBehavior behavior, long seed) {}
 
@@ -68,21 +61,20 @@ public final class HostileTraffic {
       for (Step write : records.createWrites()) {
         connection.runStep(write);
       }
-      Thread probe = Thread.ofPlatform().name("probe").start(() -> runProbe(connection));
-      try (ExecutorService executor =
-          Executors.newFixedThreadPool(options.concurrentBurstCount())) {
-        drawBursts().forEach(burst -> executor.execute(() -> runBurst(burst)));
-      }
-      isFinished = true;
-      probe.join();
     }
+    LatencyProbe probe = LatencyProbe.start(leader, keyPrefix + "probe", PROBE_VALUE_BYTES);
+    try (probe;
+        ExecutorService executor = Executors.newFixedThreadPool(options.concurrentBurstCount())) {
+      drawBursts().forEach(burst -> executor.execute(() -> runBurst(burst)));
+    }
+    violations.addAll(probe.getViolations());
     return new HostileReport(
         List.copyOf(violations),
         completedCount.sum(),
         refusedCount.sum(),
         evictedCount.sum(),
-        probeRefusals,
-        probeLatencyMicros);
+        probe.getRefusals(),
+        probe.getLatencyMicros());
   }
 
   private List<Burst> drawBursts() {
@@ -135,39 +127,6 @@ public final class HostileTraffic {
       } else {
         violations.add(burst + ": " + failure);
       }
-    }
-  }
-
-  private void runProbe(CheckedConnection connection) {
-    RandomGenerator random = new SplittableRandom(options.seed());
-    byte[] value = new byte[PROBE_VALUE_BYTES];
-    try {
-      while (!isFinished) {
-        random.nextBytes(value);
-        if (measureStep(connection, Step.expectLine("+OK", "SET", keyPrefix, value))) {
-          var _ = measureStep(connection, Step.expectBulk(value, "GET", keyPrefix));
-        }
-        Thread.sleep(PROBE_INTERVAL);
-      }
-    } catch (IOException | InterruptedException failure) {
-      violations.add("probe: " + failure);
-    }
-  }
-
-  /** Returns false if {@code step} was refused for overload. */
-  private boolean measureStep(CheckedConnection connection, Step step) throws IOException {
-    long startNanos = System.nanoTime();
-    try {
-      connection.runStep(step);
-      return true;
-    } catch (UnexpectedReplyException failure) {
-      if (!failure.isOverloadRefusal()) {
-        throw failure;
-      }
-      probeRefusals.add(String.valueOf(failure.getMessage()));
-      return false;
-    } finally {
-      probeLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
     }
   }
 }

@@ -82,7 +82,15 @@ final class PipelineGenerator {
       case RANGE_PAGES ->
           Collections.nCopies(
               countRepeats(2 << 20),
-              Step.create(this::checkPage, "RJ.RANGE", SharedRecords.ROW_PREFIX, "LIMIT", 1_000));
+              Step.expectPage(
+                  IntStream.range(0, SharedRecords.ROW_COUNT)
+                      .mapToObj(SharedRecords::getRowKey)
+                      .toList(),
+                  records.getRowValue(),
+                  "RJ.RANGE",
+                  SharedRecords.ROW_PREFIX,
+                  "LIMIT",
+                  1_000));
       case MANY_ARGUMENTS -> List.of(MANY_ARGUMENTS);
       case LARGE_WATCH_SET -> List.of(LARGE_WATCH);
       case LARGE_WRITES -> generateWrites(ownKey);
@@ -99,7 +107,7 @@ final class PipelineGenerator {
               Step.expectBulk(value, "RJ.ONCE", valueKey, ownKey, "GET", valueKey));
       case LARGE_ECHOES ->
           Collections.nCopies(readCount, createWithValue(input -> input.expectBulk(value), "ECHO"));
-      case CREATED_VALUES -> generateCreations(ownKey);
+      case CREATED_VALUES -> generateCreations(ownKey, value.length, countWrites());
       case SLOW_TRANSACTION -> Step.wrapInTransaction(generateComparisons(ownKey));
       case MASS_EXPIRY -> List.of(createExpiringKeys(ownKey));
     };
@@ -122,12 +130,12 @@ final class PipelineGenerator {
     return steps;
   }
 
-  private List<Step> generateCreations(String ownKey) {
+  static List<Step> generateCreations(String ownKey, int valueBytes, int valueCount) {
     List<Step> pair =
         List.of(
-            Step.expectLine(":" + value.length, "SETRANGE", ownKey, value.length - 1, "x"),
+            Step.expectLine(":" + valueBytes, "SETRANGE", ownKey, valueBytes - 1, "x"),
             Step.expectLine(":1", "DEL", ownKey));
-    return Collections.nCopies(countWrites(), pair).stream().flatMap(List::stream).toList();
+    return Collections.nCopies(valueCount, pair).stream().flatMap(List::stream).toList();
   }
 
   private static List<Step> generateComparisons(String ownKey) {
@@ -189,18 +197,6 @@ final class PipelineGenerator {
     }
   }
 
-  private void checkPage(ReplyInput input) throws IOException {
-    input.expectLine("*2");
-    input.expectLine("$-1");
-    input.expectLine("*" + SharedRecords.ROW_COUNT);
-    for (int index = 0; index < SharedRecords.ROW_COUNT; index++) {
-      input.expectLine("*3");
-      input.expectBulk(SharedRecords.getRowKey(index));
-      var _ = input.readLine(); // The version.
-      input.expectBulk(records.getRowValue());
-    }
-  }
-
   private int countWrites() {
     return countRepeats(WRITE_COST_FACTOR * value.length);
   }
@@ -209,7 +205,7 @@ final class PipelineGenerator {
     return Math.clamp(targetBytes / stepBytes, 1, MAX_REPEAT_COUNT);
   }
 
-  private static Object[] prependWord(String word, List<String> words) {
+  static Object[] prependWord(String word, List<String> words) {
     return Stream.concat(Stream.of(word), words.stream()).toArray();
   }
 }

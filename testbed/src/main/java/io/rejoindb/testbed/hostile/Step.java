@@ -29,6 +29,33 @@ record Step(ByteBuf request, ReplyCheck check) {
     return create(input -> input.expectLine(expectedLine), words);
   }
 
+  static Step expectLines(List<String> expectedLines, Object... words) {
+    ReplyCheck check =
+        input -> {
+          for (String expectedLine : expectedLines) {
+            input.expectLine(expectedLine);
+          }
+        };
+    return create(check, words);
+  }
+
+  /** Creates a step whose reply is the last page of {@code RJ.RANGE}. */
+  static Step expectPage(List<String> expectedKeys, byte[] expectedValue, Object... words) {
+    ReplyCheck check =
+        input -> {
+          input.expectLine("*2");
+          input.expectLine("$-1");
+          input.expectLine("*" + expectedKeys.size());
+          for (String expectedKey : expectedKeys) {
+            input.expectLine("*3");
+            input.expectBulk(expectedKey);
+            var _ = input.readLine(); // The version.
+            input.expectBulk(expectedValue);
+          }
+        };
+    return create(check, words);
+  }
+
   static Step expectBulk(byte[] expectedValue, Object... words) {
     return create(input -> input.expectBulk(expectedValue), words);
   }
