@@ -96,6 +96,7 @@ public final class FakeProcess {
         null,
         List.of(),
         flags,
+        null,
         null);
   }
 

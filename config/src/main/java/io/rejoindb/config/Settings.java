@@ -126,7 +126,7 @@ public final class Settings {
       registerTiming(
           "warm_up_time",
           Timing.DEFAULT.warmUpTime(),
-          "How long a process runs before it is preferred as a new leader.");
+          "How long a standby warms up before balancing moves the leader to it.");
 
   static final Setting<Long> MAX_FOLLOWER_LAG =
       register(

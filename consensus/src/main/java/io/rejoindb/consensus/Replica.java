@@ -129,7 +129,7 @@ public final class Replica {
     state.markLeaving();
   }
 
-  /** Hands leadership to {@code target}, or to the best voter if it is null. */
+  /** Hands leadership to {@code target}, or to the standby if it is null. */
   public RequestResult transferLeadership(@Nullable MemberName target) {
     return runRequest(data -> data.leadership.transferLeadership(target));
   }
@@ -201,17 +201,23 @@ public final class Replica {
     return member.isShortOfCpu();
   }
 
-  /** While its machine is contended, a member is the last choice for a new leader. */
-  public void setMachineContended(boolean contended) {
+  /** Sets whether this process has compiled a leader's code and filled its caches. */
+  public void setWarm(boolean warm) {
     if (member.data != null) {
-      member.data.setMachineContended(contended);
+      member.data.setWarm(warm);
     }
   }
 
-  /** Returns whether {@code peer} reports that it would be fast as a new leader. */
-  public boolean isPeerWarm(Peer peer) {
-    Report report = member.findReport(peer);
-    return report != null && report.has(Report.Flag.WARM);
+  /** Has a leader name {@code name} as its standby if it can; null leaves the choice to it. */
+  public void setPreferredStandby(@Nullable MemberName name) {
+    if (member.data != null) {
+      member.data.leadership.setPreferredStandby(name);
+    }
+  }
+
+  /** Returns the voters that a leader may move to for balance: none during a rolling restart. */
+  public List<MemberName> listBalancingTargets() {
+    return member.data == null ? List.of() : member.data.leadership.listBalancingTargets();
   }
 
   private DataMember getDataMember() {

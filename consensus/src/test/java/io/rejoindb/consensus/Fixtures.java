@@ -80,6 +80,7 @@ public final class Fixtures {
         null,
         List.of(),
         Set.of(),
+        null,
         null);
   }
 

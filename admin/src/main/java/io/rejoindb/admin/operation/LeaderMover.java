@@ -9,6 +9,7 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import java.util.Comparator;
 import java.util.function.Predicate;
@@ -43,11 +44,16 @@ public final class LeaderMover {
   private String requestTransfer(
       GroupView view, GroupView.Responder leader, Predicate<MemberName> isAcceptable) {
     GroupStatus status = GroupAnalysis.analyze(view);
+    Peer standby = leader.report().standby();
     return view.getResponders().stream()
         .filter(responder -> responder.report().kind() == MemberKind.DATA)
         .filter(responder ->
             status.isProvenVoter(responder.name()) && isAcceptable.test(responder.name()))
-        .min(Comparator.comparing(responder -> !responder.report().has(Report.Flag.WARM)))
+        .min(
+            Comparator.comparing(
+                    (GroupView.Responder responder) -> !responder.report().has(Report.Flag.WARM))
+                .thenComparing(
+                    responder -> standby == null || !standby.name().equals(responder.name())))
         .map(target -> new AdminAction.TransferLeadership(target.name()))
         .map(action -> client.send(leader.observation(), view.group(), action).detail())
         .orElse("no acceptable member is a proven voter");

@@ -151,6 +151,9 @@ public final class MessageCodec {
         out.writeLong(announcement.sequence());
         out.writeLong(announcement.probeNumber());
         writeReport(out, announcement.report());
+        if (out.hasFieldsOf(PeerProtocol.V2)) {
+          out.writeNullable(announcement.uptimeNanos(), Encoder::writeLong);
+        }
       }
       case Supersession supersession -> {
         out.writeEnum(Type.SUPERSESSION);
@@ -212,7 +215,12 @@ public final class MessageCodec {
               in.readNullable(EntryCodec::readMembershipEntry),
               in.readLong());
       case PROBE -> new Probe(in.readLong());
-      case ANNOUNCEMENT -> new Announcement(in.readLong(), in.readLong(), readReport(in));
+      case ANNOUNCEMENT ->
+          new Announcement(
+              in.readLong(),
+              in.readLong(),
+              readReport(in),
+              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(Decoder::readLong) : null);
       case SUPERSESSION ->
           new Supersession(readMembershipEntry(in), in.readBoolean(), readPosition(in));
       case VOTE_REQUEST -> new VoteRequest(in.readBoolean(), readTerm(in), readPosition(in));

@@ -69,6 +69,7 @@ public final class StateCodec {
     out.writeList(report.flags(), Encoder::writeEnum);
     if (out.hasFieldsOf(PeerProtocol.V2)) {
       out.writeNullable(report.offer(), StateCodec::writeOffer);
+      out.writeNullable(report.standby(), ValueCodec::writePeer);
     }
   }
 
@@ -86,7 +87,8 @@ public final class StateCodec {
         in.readNullable(ValueCodec::readName),
         in.readList(StateCodec::readDeclaration),
         Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))),
-        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null);
+        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null,
+        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null);
   }
 
   private static void writeOffer(Encoder out, VolumeOffer offer) {

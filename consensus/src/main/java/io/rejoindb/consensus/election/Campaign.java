@@ -10,10 +10,8 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
@@ -23,10 +21,8 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts elections when no leader is heard, and counts their votes. */
@@ -40,11 +36,11 @@ public final class Campaign {
   private final LeaderContact leaderContact;
   private final Messenger messenger;
   private final EventEmitter events;
-  private final LeaderCounter leaderCounter;
+
   private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
-  private final BooleanSupplier isWarm;
+  private final CandidateOrder order;
   private final Runnable onElected;
 
   /** The members that granted a pre-vote for the next term; null while none is requested. */
@@ -65,10 +61,9 @@ public final class Campaign {
       LeaderContact leaderContact,
       Messenger messenger,
       EventEmitter events,
-      LeaderCounter leaderCounter,
       ReplicatedLog log,
       AdmissionState admissionState,
-      BooleanSupplier isWarm,
+      CandidateOrder order,
       Runnable onElected) {
     this.state = state;
     this.timers = timers;
@@ -78,11 +73,11 @@ public final class Campaign {
     this.leaderContact = leaderContact;
     this.messenger = messenger;
     this.events = events;
-    this.leaderCounter = leaderCounter;
+
     this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
-    this.isWarm = isWarm;
+    this.order = order;
     this.onElected = onElected;
     state.addRoleListener(_ -> cancel());
   }
@@ -94,7 +89,7 @@ public final class Campaign {
       wasLastLeader = state.isLeader();
       retryTimer.cancel();
     } else if (canCampaign() && !mayBeUnableToReceive()) {
-      staggerTimer.setDeadline(leaderContact.getLossTime() + getStagger());
+      staggerTimer.setDeadline(leaderContact.getLossTime() + order.computeDelay(getMembership()));
       if (retryTimer.isRunning() || staggerTimer.isRunning()) {
         return;
       }
@@ -130,9 +125,10 @@ public final class Campaign {
   /** Leaves the candidate that this process supports time to win. */
   public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
     // Of two equal candidates that ask each other at once, exactly one goes on.
-    if (request.lastPosition().isAfter(log.getLastPosition())
-        || candidate.name().compareTo(state.getName()) < 0) {
+    if (request.lastPosition().isAfter(log.getLastPosition()) || order.winsTie(candidate)) {
       preVotes = null;
+    } else if (request.preVote() && leaderContact.isStandby(state.getSelf())) {
+      return;
     }
     retryTimer.extend(request.preVote() ? timing.heartbeatInterval() : timing.electionTimeout());
   }
@@ -214,27 +210,6 @@ public final class Campaign {
         && log.hasStore()
         && !state.isLeaving()
         && !state.isStorageStalled();
-  }
-
-  /** Returns a delay that differs by member, so that one candidate usually wins unopposed. */
-  private long getStagger() {
-    Membership membership = getMembership();
-    Seat ownSeat = requireNonNull(membership.findSeat(state.getName()));
-    Comparator<Seat> order =
-        Comparator.comparingInt(leaderCounter::countLeadersBeside)
-            .thenComparingInt(seat -> membership.getRank(state.getIdentity().group(), seat));
-    int earlierCandidateCount =
-        membership.countSeats(
-            seat -> isPossibleCandidate(seat) && order.compare(seat, ownSeat) < 0);
-    return (earlierCandidateCount + (isWarm.getAsBoolean() ? 0 : 2))
-        * timing.heartbeatInterval()
-        / 8;
-  }
-
-  private boolean isPossibleCandidate(Seat seat) {
-    return seat.isVoter()
-        && !seat.isWitness()
-        && peers.getConnectedPeers().stream().anyMatch(peer -> peer.name().equals(seat.name()));
   }
 
   private long drawRetryDelay() {

@@ -116,6 +116,7 @@ public final class Leader {
           progress.isResponsive() && followers.getRole(progress) == Role.VOTER && hasCommitted();
       replicator.onResponse(progress, generation, response);
       clockQuorum.recordSample(progress, response.clockSample());
+      handover.onAppendResponse(progress);
       if (!settled) {
         timers.requestTick();
       }

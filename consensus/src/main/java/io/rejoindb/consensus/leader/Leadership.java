@@ -91,6 +91,20 @@ public final class Leadership {
     return successorTimer.isRunning() ? successor : null;
   }
 
+  public @Nullable Peer findStandby() {
+    return leader == null ? null : leader.getHandover().getSelector().findStandby();
+  }
+
+  public void setPreferredStandby(@Nullable MemberName name) {
+    if (leader != null) {
+      leader.getHandover().getSelector().setPreferredName(name);
+    }
+  }
+
+  public List<MemberName> listBalancingTargets() {
+    return leader == null ? List.of() : leader.getHandover().getSelector().listBalancingTargets();
+  }
+
   public void startAfterElection() {
     start(new DataEntry(log.getNextPosition(), EMPTY_PAYLOAD), "won the election");
   }
@@ -112,7 +126,10 @@ public final class Leadership {
 
   private void onRoleEnded(String reason) {
     Leader former = leader;
-    successor = former == null ? null : former.getHandover().findCampaigningTarget();
+    successor =
+        former == null
+            ? null
+            : former.getHandover().findCampaigningTarget(state.getCurrent().votedFor());
     if (former != null) {
       leader = null;
       successorTimer.start(timing.electionTimeout());
@@ -211,7 +228,7 @@ public final class Leadership {
   }
 
   private void updateSession() {
-    if (leader == null || leader.getHandover().isActive() || !leader.hasLiveQuorum()) {
+    if (leader == null || leader.getHandover().isServingSuspended() || !leader.hasLiveQuorum()) {
       endSession();
     } else if (session == null
         && leader.hasCommitted()

@@ -4,10 +4,12 @@ import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.clock.ClockQuorum;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
+import io.rejoindb.consensus.election.CandidateOrder;
 import io.rejoindb.consensus.leader.Handover;
 import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;
 import io.rejoindb.consensus.leader.QuorumMonitor;
+import io.rejoindb.consensus.leader.StandbySelector;
 import io.rejoindb.consensus.log.LogApplier;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
@@ -50,7 +52,7 @@ public final class DataMember implements MemberBehavior {
   private final Follower follower;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
-  private boolean machineContended;
+  private boolean warm;
 
   DataMember(
       SharedComponents shared,
@@ -97,10 +99,15 @@ public final class DataMember implements MemberBehavior {
             shared.leaderContact(),
             shared.messenger(),
             shared.events(),
-            shared.ports().leaderCounter(),
             log,
             admissionState,
-            this::isWarm,
+            new CandidateOrder(
+                state,
+                timers.getTiming(),
+                shared.peers(),
+                shared.leaderContact(),
+                shared.ports().leaderCounter(),
+                log),
             leadership::startAfterElection);
     coordinator =
         new Coordinator(
@@ -193,17 +200,21 @@ public final class DataMember implements MemberBehavior {
     if (admissionState.isMatching() && !state.isLeaving() && !state.isStorageStalled()) {
       flags.add(Report.Flag.CAN_COORDINATE);
     }
-    if (isWarm()) {
+    if (warm && !applier.isLagging()) {
       flags.add(Report.Flag.WARM);
     }
   }
 
-  public void setMachineContended(boolean contended) {
-    machineContended = contended;
+  public void setWarm(boolean isWarm) {
+    warm = isWarm;
+    timers.requestTick();
   }
 
   private Leader createLeader() {
     ProgressTable followers = new ProgressTable(state, timers, shared.peers(), log);
+    StandbySelector selector =
+        new StandbySelector(
+            state, timers, shared.peers(), shared.ports().leaderCounter(), followers);
     return new Leader(
         state,
         timers,
@@ -222,25 +233,12 @@ public final class DataMember implements MemberBehavior {
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
         new MembershipPlanner(
             state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),
-        new Handover(
-            state,
-            timers,
-            shared.messenger(),
-            shared.events(),
-            shared.ports().leaderCounter(),
-            log,
-            followers),
+        new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.ports().listener(), clock, followers));
   }
 
   boolean isApplyStalled() {
     return timers.isDue(
         applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * timers.getTiming().storageTimeout());
-  }
-
-  private boolean isWarm() {
-    return timers.now() >= timers.getTiming().warmUpTime()
-        && !applier.isLagging()
-        && !machineContended;
   }
 }

@@ -8,13 +8,14 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.ReplicaListener;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the host when the membership's addresses or the leader that clients should use change. */
+/** Tells the host when the membership's addresses, the leader or the standby change. */
 final class HostNotifier {
   private final ReplicaState state;
   private final PeerTable peers;
@@ -26,6 +27,7 @@ final class HostNotifier {
   private @Nullable MembershipEntry membership;
   private @Nullable LeaderHint leaderHint;
   private @Nullable LeaderHint redirectTarget;
+  private @Nullable StandbyHint standbyHint;
 
   HostNotifier(
       ReplicaState state,
@@ -65,6 +67,20 @@ final class HostNotifier {
       redirectTarget = hint;
       listener.onLeaderChanged(hint);
     }
+    StandbyHint standby = findStandbyHint();
+    if (!Objects.equals(standby, standbyHint)) {
+      standbyHint = standby;
+      listener.onStandbyChanged(standby);
+    }
+  }
+
+  private @Nullable StandbyHint findStandbyHint() {
+    Peer standby = leaderContact.findStandby();
+    if (state.getSelf().equals(standby)) {
+      return new StandbyHint(state.getName(), state.getIdentity().address(), true);
+    }
+    LeaderHint hint = createHint(standby);
+    return hint == null ? null : new StandbyHint(hint.name(), hint.address(), false);
   }
 
   private @Nullable LeaderHint findLeaderHint() {

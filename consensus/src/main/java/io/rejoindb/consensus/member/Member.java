@@ -136,10 +136,6 @@ public final class Member {
     return timers.isStarved() || shared.silenceTimeout().isExtended();
   }
 
-  public @Nullable Report findReport(Peer peer) {
-    return shared.peers().findReport(peer);
-  }
-
   public boolean isServing() {
     return data != null && data.leadership.isServing();
   }
@@ -192,8 +188,19 @@ public final class Member {
       lossDeclarations.tick();
       behavior.tick();
       fencing.tick();
+      updateStandby();
       announcer.tick();
       notifier.tick();
+    }
+  }
+
+  private void updateStandby() {
+    Peer leader = shared.leaderContact().findLeader();
+    if (data != null && state.isLeader()) {
+      shared.leaderContact().setStandby(data.leadership.findStandby());
+    } else if (leader != null) {
+      Report report = shared.peers().findReport(leader);
+      shared.leaderContact().setStandby(report == null ? null : report.standby());
     }
   }
 

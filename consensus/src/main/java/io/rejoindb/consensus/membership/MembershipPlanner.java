@@ -24,6 +24,8 @@ import java.util.Map;
 
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
 public final class MembershipPlanner {
+  private static final int REMOVAL_DELAY_HEARTBEAT_COUNT = 8;
+
   private final ReplicaState state;
   private final Timers timers;
   private final PeerTable peers;
@@ -38,7 +40,7 @@ public final class MembershipPlanner {
 
   /**
    * A membership entry makes every member run a tick and announce, so reconnecting clients go
-   * first.
+   * first. The former leader also forwards their requests only while it is a voter.
    */
   private final Timer removalDelayTimer;
 
@@ -59,7 +61,8 @@ public final class MembershipPlanner {
     this.log = log;
     this.followers = followers;
     this.admission = new Admission(timers, followers);
-    this.removalDelayTimer = timers.startTimer(2 * timing.heartbeatInterval());
+    this.removalDelayTimer =
+        timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
   }
 
   /** Appends the next membership if one is due. The previous one must be settled. */

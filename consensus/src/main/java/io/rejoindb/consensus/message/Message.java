@@ -22,8 +22,10 @@ public sealed interface Message {
    *
    * @param sequence increases with each announcement of the sender
    * @param probeNumber the probe that this answers, or 0
+   * @param uptimeNanos how long the sender has run; null in protocol version 1
    */
-  record Announcement(long sequence, long probeNumber, Report report) implements Message {}
+  record Announcement(long sequence, long probeNumber, Report report, @Nullable Long uptimeNanos)
+      implements Message {}
 
   /** Shows a zombie the membership that supersedes it: a committed one, or a recovery's K. */
   record Supersession(MembershipEntry membership, boolean committed, LogPosition lastPosition)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param planId the history id of an installed bootstrap plan
  * @param leader the leader that the process hears from, which may be its own name
  * @param offer set by a donor and by the refused core beside it; never in peer protocol 1
+ * @param standby the successor that a leader has named; never in peer protocol 1
  */
 public record Report(
     MemberKind kind,
@@ -28,7 +29,8 @@ public record Report(
     @Nullable MemberName leader,
     List<LossDeclaration> declarations,
     Set<Flag> flags,
-    @Nullable VolumeOffer offer) {
+    @Nullable VolumeOffer offer,
+    @Nullable Peer standby) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param storageTimeout how long a write may take before the volume counts as stalled
  * @param witnessDelay how long a recovery waits for all data members before it relies on a witness
  * @param absenceTimeout how long a silent member keeps its role
- * @param warmUpTime how long a process runs before it is preferred as a new leader
+ * @param warmUpTime how long a standby needs to warm up
  * @param maxLagByteCount how much committed log a follower may lack before commits slow down
  */
 public record Timing(

@@ -18,6 +18,9 @@ public interface ReplicaListener {
    */
   void onLeaderChanged(@Nullable LeaderHint leader);
 
+  /** The leader has named another standby, or none. The last one stays until a leader is heard. */
+  default void onStandbyChanged(@Nullable StandbyHint standby) {}
+
   void onEvent(ReplicaEvent event);
 
   /** This leader has a new agreement on the time, or null until it has fresh samples. */

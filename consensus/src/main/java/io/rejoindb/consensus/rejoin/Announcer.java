@@ -105,14 +105,17 @@ public final class Announcer {
         leader == null ? null : leader.name(),
         declarations.getAll(),
         flags,
-        offer);
+        offer,
+        state.isLeader() ? leaderContact.findStandby() : null);
   }
 
   /**
    * Sends the report to {@code peer}, in answer to {@code answeredProbeNumber} unless that is 0.
    */
   public void announceTo(Peer peer, long answeredProbeNumber) {
-    messenger.send(peer, new Message.Announcement(++sequence, answeredProbeNumber, createReport()));
+    messenger.send(
+        peer,
+        new Message.Announcement(++sequence, answeredProbeNumber, createReport(), timers.now()));
   }
 
   /** Returns a number above that of every earlier probe. */
@@ -135,7 +138,7 @@ public final class Announcer {
     if (hasChanged(report) || !broadcastTimer.isRunning()) {
       lastReport = report;
       broadcastTimer.start(interval);
-      messenger.broadcast(new Message.Announcement(++sequence, 0, report));
+      messenger.broadcast(new Message.Announcement(++sequence, 0, report, timers.now()));
     }
   }
 
@@ -147,6 +150,7 @@ public final class Announcer {
     }
     return !report.flags().equals(last.flags())
         || !report.leader().equals(last.leader())
+        || !Objects.equals(report.standby(), last.standby())
         || !report.generation().equals(last.generation())
         || !Objects.equals(report.history(), last.history())
         || !Objects.equals(report.tenure(), last.tenure());

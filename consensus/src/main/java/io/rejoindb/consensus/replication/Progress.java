@@ -123,6 +123,10 @@ public final class Progress {
     return isWitness() || (caughtUp && !timers.isDue(catchUpStartTime + timing.electionTimeout()));
   }
 
+  public boolean wasSent(LogIndex index) {
+    return !probing && nextIndex.isAfter(index);
+  }
+
   /** Makes the next message carry {@code round}, and has one sent in this pass. */
   public void requestReadRound(long round) {
     if (round > requestedReadRound) {

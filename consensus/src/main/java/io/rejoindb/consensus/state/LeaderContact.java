@@ -3,13 +3,16 @@ package io.rejoindb.consensus.state;
 import io.rejoindb.consensus.model.Peer;
 import org.jspecify.annotations.Nullable;
 
-/** The leader that this process hears from, which may be itself. */
+/**
+ * The leader that this process hears from, which may be itself, and the standby that it has named.
+ */
 public final class LeaderContact {
   private final Peer self;
   private final Timers timers;
   private final Timer silenceTimer;
   private final SilenceTimeout timeout;
   private @Nullable Peer leader;
+  private @Nullable Peer standby;
   private long lastContactTime = Timers.MIN_TIME;
   private long lossTime;
 
@@ -69,6 +72,19 @@ public final class LeaderContact {
 
   private boolean isSelfLeading() {
     return self.equals(leader);
+  }
+
+  /** Returns the standby of the current leader, or without a leader that of the last one. */
+  public @Nullable Peer findStandby() {
+    return standby;
+  }
+
+  public boolean isStandby(Peer peer) {
+    return peer.equals(standby);
+  }
+
+  public void setStandby(@Nullable Peer newStandby) {
+    standby = newStandby;
   }
 
   public boolean hasLeader() {

@@ -27,6 +27,7 @@ public final class PeerTable {
 
   private static final class Connection {
     long lastHeardTime;
+    long startTime = Timers.MIN_TIME;
     long announcementSequence;
     long answeredProbeNumber;
     @Nullable Report report;
@@ -96,12 +97,21 @@ public final class PeerTable {
     }
     connection.announcementSequence = announcement.sequence();
     connection.report = announcement.report();
+    if (connection.startTime == Timers.MIN_TIME && announcement.uptimeNanos() != null) {
+      connection.startTime = timers.now() - announcement.uptimeNanos();
+    }
     return true;
   }
 
   public boolean hasAnswered(Peer peer, long probeNumber) {
     Connection connection = connections.get(peer);
     return connection != null && connection.answeredProbeNumber >= probeNumber;
+  }
+
+  /** Returns how long {@code peer} has run, or a value above any real one if it has not said. */
+  public long getUptime(Peer peer) {
+    Connection connection = connections.get(peer);
+    return timers.now() - (connection == null ? Timers.MIN_TIME : connection.startTime);
   }
 
   public Set<Peer> getConnectedPeers() {

@@ -186,7 +186,8 @@ class RecoveryConditionsTest {
             null,
             List.of(),
             Set.of(),
-            offer));
+            offer,
+            null));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -32,6 +32,32 @@ final class LeaderSpread {
     return leaderCounts.getOrDefault(address.host(), 0);
   }
 
+  int getGroupCount() {
+    return layout.groupCount();
+  }
+
+  /**
+   * Counts the groups whose leader in {@code later} is on a machine that balancing would not
+   * choose.
+   */
+  int countForcedChanges(LeaderSpread later) {
+    Map<GroupId, MemberAddress> leaders = new HashMap<>();
+    views.forEach(view -> leaders.put(view.group(), view.leader()));
+    int changeCount = 0;
+    for (GroupView view : later.views) {
+      MemberAddress former = leaders.get(view.group());
+      if (former != null && !former.equals(view.leader()) && !isImprovedBy(former, view.leader())) {
+        changeCount++;
+      }
+    }
+    return changeCount;
+  }
+
+  /** Returns whether moving a leader from {@code source} to {@code target} evens the counts. */
+  boolean isImprovedBy(MemberAddress source, MemberAddress target) {
+    return countLeadersAt(source.address()) - countLeadersAt(target.address()) >= 2;
+  }
+
   /**
    * Returns the move of {@code ownGroup} in a plan that brings machines to the mean, rounded up or
    * down, and moves no group twice.

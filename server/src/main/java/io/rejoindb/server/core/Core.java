@@ -15,6 +15,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -39,6 +40,7 @@ public final class Core implements CoreExecutor {
   private final PendingRequests pendingRequests = new PendingRequests();
   private @Nullable CoreEndpoint endpoint;
   private CoreView view;
+  private @Nullable StandbyHint standby;
 
   Core(CoreHost host, ReplicaIdentity identity, CoreObserver observer) {
     this.host = host;
@@ -155,6 +157,7 @@ public final class Core implements CoreExecutor {
     driver.stop();
     host.getNetwork().detachCore(endpoint);
     endpoint = null;
+    standby = null;
     updateView(null, null);
     pendingRequests.abandonAll();
     host.unregisterCore(this);
@@ -173,7 +176,11 @@ public final class Core implements CoreExecutor {
     CoreView previous = view;
     view =
         new CoreView(
-            identity.group(), session, leader, endpoint == null ? null : endpoint.getMembership());
+            identity.group(),
+            session,
+            leader,
+            standby,
+            endpoint == null ? null : endpoint.getMembership());
     observer.onViewChanged(previous, view);
     host.publishView(this, view);
   }
@@ -197,6 +204,12 @@ public final class Core implements CoreExecutor {
     @Override
     public void onLeaderChanged(@Nullable LeaderHint leader) {
       updateView(view.session(), leader);
+    }
+
+    @Override
+    public void onStandbyChanged(@Nullable StandbyHint newStandby) {
+      standby = newStandby;
+      updateView(view.session(), view.leader());
     }
 
     @Override

@@ -161,6 +161,11 @@ final class DataMember implements Member {
     core = newCore;
     latestStorage = storage;
     newCore.start(state, log, storage, gossip, spreadCache);
+    node.getEventLoop()
+        .schedule(
+            () -> newCore.submitEvent(replica -> replica.setWarm(true)),
+            node.getConfig().getTiming().warmUpTime(),
+            TimeUnit.NANOSECONDS);
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);
   }

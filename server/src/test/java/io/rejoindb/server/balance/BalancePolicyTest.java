@@ -26,24 +26,28 @@ class BalancePolicyTest {
   private static final MemberAddress CANDIDATE = createMember(GROUP, 2);
 
   private final BalancePolicy policy =
-      new BalancePolicy(GROUP, createMember(GROUP, 0), Timing.DEFAULT.warmUpTime(), new Random(1));
-
-  private boolean isContended;
+      new BalancePolicy(GROUP, createMember(GROUP, 0), Timing.DEFAULT, new Random(1));
 
   @Test
-  void leavesAContendedMachineAtOnceAndThenBacksOff() {
-    LeaderSpread spread = createSpread(0, 1, 2);
-    isContended = true;
+  void staysUntilAMinuteAfterTheLastForcedChangeInTheSite() {
+    assertThat(runCheck(createSpread(0, 1, 1), 1, 0)).isEmpty();
+    LeaderSpread spread = createSpread(0, 0, 1);
 
-    assertThat(IntStream.range(0, 100).filter(second -> runCheck(spread, 1, second).isPresent()))
-        .containsExactly(0, 20, 60);
+    assertThat(IntStream.range(1, 80).filter(second -> runCheck(spread, 1, second).isPresent()))
+        .containsExactly(72);
   }
 
   @Test
-  void staysOnAContendedMachineIfTheCandidateHasTwiceTheLeaders() {
-    isContended = true;
+  void isNotDelayedByTheMovesOfOtherBalancers() {
+    assertThat(runCheck(createSpread(0, 0, 0), 1, 0)).isEmpty();
 
-    assertThat(runCheck(createSpread(0, 2, 2), 1, 0)).isEmpty();
+    assertThat(runCheck(createSpread(0, 0, 1), 1, 10)).contains(CANDIDATE);
+  }
+
+  @Test
+  void namesItsTargetAsTheStandbyBeforeItMoves() {
+    assertThat(chooseMove(createSpread(0, 0, 1), 1, 0))
+        .contains(new BalancePolicy.Move(CANDIDATE, false));
   }
 
   @Test
@@ -79,18 +83,6 @@ class BalancePolicyTest {
   }
 
   @Test
-  void aLackOfCpuOnlyDelaysTheMoves() {
-    var site = new BalanceSimulation(12, _ -> true);
-    site.isShortOfCpu = true;
-
-    site.runFor(Duration.ofSeconds(20));
-    assertThat(site.attemptCount).isZero();
-
-    site.runFor(Duration.ofSeconds(10));
-    assertThat(site.getLeaderCounts()).containsOnly(33, 34);
-  }
-
-  @Test
   void evensOutTheSurvivorsWhileAZoneIsDownAndThenStops() {
     var site = new BalanceSimulation(12, BalanceSimulation::isOutsideFirstZone);
     site.isRunning = BalanceSimulation::isOutsideFirstZone;
@@ -113,9 +105,16 @@ class BalancePolicyTest {
   }
 
   private Optional<MemberAddress> runCheck(LeaderSpread spread, long membershipIndex, int second) {
+    return chooseMove(spread, membershipIndex, second)
+        .filter(BalancePolicy.Move::isDue)
+        .map(BalancePolicy.Move::target);
+  }
+
+  private Optional<BalancePolicy.Move> chooseMove(
+      LeaderSpread spread, long membershipIndex, int second) {
     var period = new BalancePolicy.StablePeriod(Term.ZERO, new LogIndex(membershipIndex));
-    var state = new BalancePolicy.LeaderState(period, List.of(CANDIDATE), false, isContended);
-    return policy.chooseTarget(state, spread, Duration.ofSeconds(second).toNanos());
+    return policy.chooseMove(
+        period, List.of(CANDIDATE), spread, Duration.ofSeconds(second).toNanos());
   }
 
   /** Returns three groups on the same three machines, led from {@code leaderMachines}. */

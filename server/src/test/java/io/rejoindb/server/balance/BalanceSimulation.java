@@ -30,7 +30,7 @@ final class BalanceSimulation {
 
   private static final Duration GOSSIP_LAG = Duration.ofSeconds(2);
   Predicate<MemberAddress> isRunning = _ -> true;
-  boolean isShortOfCpu;
+
   int attemptCount;
 
   private final Random random = new Random(1);
@@ -96,8 +96,7 @@ final class BalanceSimulation {
   }
 
   private void startLeader(GroupView view) {
-    scheduleCheck(
-        view, new BalancePolicy(view.group(), view.leader(), Timing.DEFAULT.warmUpTime(), random));
+    scheduleCheck(view, new BalancePolicy(view.group(), view.leader(), Timing.DEFAULT, random));
   }
 
   private void scheduleCheck(GroupView view, BalancePolicy policy) {
@@ -106,9 +105,15 @@ final class BalanceSimulation {
 
   private void runCheck(GroupView view, BalancePolicy policy) {
     var period = new BalancePolicy.StablePeriod(view.term(), LogIndex.ZERO);
-    var state =
-        new BalancePolicy.LeaderState(period, listRunningMembers(view), isShortOfCpu, false);
-    var target = policy.chooseTarget(state, new LeaderSpread(LAYOUT, gossipedViews), nowNanos);
+    var target =
+        policy
+            .chooseMove(
+                period,
+                listRunningMembers(view),
+                new LeaderSpread(LAYOUT, List.copyOf(gossipedViews)),
+                nowNanos)
+            .filter(BalancePolicy.Move::isDue)
+            .map(BalancePolicy.Move::target);
     attemptCount += target.isPresent() ? 1 : 0;
     if (target.isEmpty()) {
       scheduleCheck(view, policy);

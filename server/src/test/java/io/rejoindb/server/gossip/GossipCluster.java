@@ -209,6 +209,7 @@ final class GossipCluster implements AutoCloseable {
               name,
               List.of(),
               Set.of(),
+              null,
               null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(

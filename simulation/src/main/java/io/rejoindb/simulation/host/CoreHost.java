@@ -20,6 +20,7 @@ import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -50,6 +51,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
   private @Nullable Replica replica;
   private @Nullable ServingSession session;
+  private @Nullable StandbyHint standby;
   private @Nullable ClockAgreement clockAgreement;
   private long deadline;
   private long timerTime = NOT_SCHEDULED;
@@ -124,6 +126,10 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     return clockAgreement == null
         ? null
         : clockAgreement.findTime(process.readClock(), process.getClocks().readWallMicros());
+  }
+
+  public @Nullable StandbyHint getStandby() {
+    return standby;
   }
 
   public ReplicaStatus getStatus() {
@@ -264,6 +270,14 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   @Override
   public void onLeaderChanged(@Nullable LeaderHint leader) {}
+
+  @Override
+  public void onStandbyChanged(@Nullable StandbyHint newStandby) {
+    standby = newStandby;
+    if (session != null) {
+      recordDecision(() -> "names the standby " + newStandby);
+    }
+  }
 
   @Override
   public void onClockAgreementChanged(@Nullable ClockAgreement agreement) {

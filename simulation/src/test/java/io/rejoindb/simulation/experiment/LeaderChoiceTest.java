@@ -55,16 +55,6 @@ class LeaderChoiceTest {
     assertThat(getLeaderName()).isEqualTo(name);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"B", "C", "D", "E"})
-  void handoverAvoidsContendedMachines(String name) {
-    deliverEvent("ABCDE".replace(name, ""), replica -> replica.setMachineContended(true));
-
-    deliverEvent("A", Replica::beginShutdown);
-
-    assertThat(getLeaderName()).isEqualTo(name);
-  }
-
   private void setOnlyIdleMachine(String name) {
     Address idleAddress = healthy.script().listProcesses(name).getFirst().getAddress();
     healthy.group().cluster().setLeaderCounter(address -> address.equals(idleAddress) ? 0 : 1);

@@ -1,0 +1,48 @@
+package io.rejoindb.consensus.leader;
+
+import io.rejoindb.consensus.model.Timing;
+import java.util.stream.LongStream;
+
+/**
+ * Infers from uptimes which members a rolling restart has reached: those after the longest gap
+ * between two starts. That needs neither the order nor the pace of the restarts.
+ */
+public final class RestartOrder {
+  /** Uptimes above this many warm-up times count as equal: an hour by default. */
+  private static final int MAX_UPTIME_FACTOR = 360;
+
+  /** A rolling restart that pauses for this many warm-up times has ended. */
+  private static final int MAX_PAUSE_FACTOR = 6;
+
+  private final long maxRestartedUptime;
+  private final boolean rollInProgress;
+
+  /** Takes the {@code uptimes} of a group's running data members, in nanoseconds. */
+  public RestartOrder(LongStream uptimes, Timing timing) {
+    long maxUptime = MAX_UPTIME_FACTOR * timing.warmUpTime();
+    long[] sorted = uptimes.map(uptime -> Math.min(uptime, maxUptime)).sorted().toArray();
+    long longestGap = timing.warmUpTime(); // Closer starts are those of a cold start.
+    long boundary = Long.MIN_VALUE;
+    for (int i = 1; i < sorted.length; i++) {
+      if (sorted[i] - sorted[i - 1] > longestGap) {
+        longestGap = sorted[i] - sorted[i - 1];
+        boundary = sorted[i - 1];
+      }
+    }
+    maxRestartedUptime = boundary;
+    rollInProgress = boundary != Long.MIN_VALUE && sorted[0] < getMaxPause(timing);
+  }
+
+  /** Returns the time without a restart after which a rolling restart counts as ended. */
+  public static long getMaxPause(Timing timing) {
+    return MAX_PAUSE_FACTOR * timing.warmUpTime();
+  }
+
+  public boolean hasRestarted(long uptime) {
+    return uptime <= maxRestartedUptime;
+  }
+
+  public boolean isRollInProgress() {
+    return rollInProgress;
+  }
+}

@@ -1,0 +1,162 @@
+package io.rejoindb.consensus.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.port.LeaderCounter;
+import io.rejoindb.consensus.replication.Progress;
+import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the leader's successor for one term. A new standby has to warm up and be connected to, so
+ * one that can lead is replaced only by a voter that has ranked strictly higher for a while.
+ */
+public final class StandbySelector {
+  private static final int SWITCH_DELAYS_PER_WARM_UP = 5;
+
+  private final ReplicaState state;
+  private final Timers timers;
+  private final PeerTable peers;
+  private final LeaderCounter leaderCounter;
+  private final ProgressTable followers;
+
+  private @Nullable Progress standby;
+  private @Nullable MemberName preferredName;
+  private @Nullable Peer failedTarget;
+  private long outrankedSinceTime = Timers.NEVER;
+  private long lastSelectionTime;
+
+  public StandbySelector(
+      ReplicaState state,
+      Timers timers,
+      PeerTable peers,
+      LeaderCounter leaderCounter,
+      ProgressTable followers) {
+    this.state = state;
+    this.timers = timers;
+    this.peers = peers;
+    this.leaderCounter = leaderCounter;
+    this.followers = followers;
+    this.lastSelectionTime = timers.now(); // All voters answer before the first selection.
+  }
+
+  @Nullable Peer findStandby() {
+    return standby == null ? null : standby.getPeer();
+  }
+
+  void setStandby(@Nullable Progress voter) {
+    standby = voter;
+    outrankedSinceTime = Timers.NEVER;
+  }
+
+  void setPreferredName(@Nullable MemberName name) {
+    preferredName = name;
+  }
+
+  /** Ranks {@code target} last, because it did not take over. */
+  void recordFailure(Peer target) {
+    failedTarget = target;
+  }
+
+  List<MemberName> listBalancingTargets() {
+    return inferRestartOrder().isRollInProgress()
+        ? List.of()
+        : listCandidates().stream().map(voter -> voter.getPeer().name()).toList();
+  }
+
+  /** Returns the voters that could take over now. */
+  List<Progress> listCandidates() {
+    return followers.listResponsiveVoters().stream()
+        .filter(voter ->
+            !voter.isWitness() && voter.isCaughtUp() && voter.getReport().has(Report.Flag.PROVEN))
+        .toList();
+  }
+
+  /** Returns the standby, unless it has yet to warm up and another candidate is warm. */
+  Optional<Progress> findHandoverTarget() {
+    return listCandidates().stream()
+        .min(
+            compareFitness()
+                .thenComparing(StandbySelector::isCold)
+                .thenComparing(voter -> !voter.equals(standby))
+                .thenComparing(compareRanks())
+                .thenComparing(compareEquals()));
+  }
+
+  void tick() {
+    Timing timing = timers.getTiming();
+    if (!timers.isDue(lastSelectionTime + 2 * timing.heartbeatInterval())) {
+      return;
+    }
+    lastSelectionTime = timers.now();
+    List<Progress> candidates = listCandidates();
+    Comparator<Progress> ranks = compareRanks();
+    Progress best = candidates.stream().min(ranks.thenComparing(compareEquals())).orElse(null);
+    if (best == null || standby == null || !candidates.contains(standby)) {
+      setStandby(best);
+    } else if (ranks.compare(best, standby) == 0) {
+      outrankedSinceTime = Timers.NEVER;
+    } else {
+      outrankedSinceTime = Math.min(outrankedSinceTime, timers.now());
+      if (timers.isDue(outrankedSinceTime + timing.warmUpTime() / SWITCH_DELAYS_PER_WARM_UP)) {
+        setStandby(best);
+      }
+    }
+  }
+
+  private Comparator<Progress> compareFitness() {
+    return Comparator.comparing(voter -> voter.getPeer().equals(failedTarget));
+  }
+
+  /** A member that has restarted keeps the leadership for the rest of a rolling restart. */
+  private Comparator<Progress> compareRanks() {
+    RestartOrder restarts = inferRestartOrder();
+    return compareFitness()
+        .thenComparing(voter -> !voter.getPeer().name().equals(preferredName))
+        .thenComparing(voter -> !restarts.hasRestarted(getUptime(voter)))
+        .thenComparingInt(
+            voter -> leaderCounter.countLeadersBeside(getSeat(voter.getPeer().name())));
+  }
+
+  /** A rolling restart in ascending or descending seat order reaches the farthest seat last. */
+  private Comparator<Progress> compareEquals() {
+    List<Seat> seats = followers.getMembership().seats();
+    int ownIndex = seats.indexOf(getSeat(state.getName()));
+    return Comparator.comparing(StandbySelector::isCold)
+        .thenComparingInt(
+            voter -> -Math.abs(seats.indexOf(getSeat(voter.getPeer().name())) - ownIndex));
+  }
+
+  private RestartOrder inferRestartOrder() {
+    LongStream followerUptimes =
+        followers.getAll().stream()
+            .filter(progress -> !progress.isWitness())
+            .mapToLong(this::getUptime);
+    return new RestartOrder(
+        LongStream.concat(LongStream.of(timers.now()), followerUptimes), timers.getTiming());
+  }
+
+  private long getUptime(Progress progress) {
+    return peers.getUptime(progress.getPeer());
+  }
+
+  private Seat getSeat(MemberName name) {
+    return requireNonNull(followers.getMembership().findSeat(name));
+  }
+
+  private static boolean isCold(Progress voter) {
+    return !voter.getReport().has(Report.Flag.WARM);
+  }
+}
