@@ -6,11 +6,12 @@ import org.jspecify.annotations.Nullable;
 final class PendingRow {
   static final long NO_TRANSACTION = Long.MAX_VALUE;
 
-  private static final long ROW_OVERHEAD_BYTES = 128;
+  private static final int ROW_OVERHEAD_BYTES = 128;
 
   final RowChange change;
   final long ordinal;
   final long transactionNumber;
+  private final int sizeBytes;
 
   /** The earlier change to the same row, kept for a rollback until the entry is sealed. */
   @Nullable PendingRow replaced;
@@ -22,6 +23,7 @@ final class PendingRow {
     this.change = change;
     this.ordinal = ordinal;
     this.transactionNumber = transactionNumber;
+    sizeBytes = (change.isLogData() ? 0 : ROW_OVERHEAD_BYTES) + change.getEncodedSize();
   }
 
   boolean isReplaced() {
@@ -30,6 +32,6 @@ final class PendingRow {
 
   /** Annotations count only their bytes, so that they hardly lower a request's write limit. */
   long getSizeBytes() {
-    return (change.isLogData() ? 0 : ROW_OVERHEAD_BYTES) + change.getEncodedSize();
+    return sizeBytes;
   }
 }

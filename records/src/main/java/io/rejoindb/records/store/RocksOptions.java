@@ -3,7 +3,6 @@ package io.rejoindb.records.store;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.storage.disk.DescriptorBudget;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -18,24 +17,14 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksMemEnv;
-import org.rocksdb.TablePropertiesCollectorFactory;
 
 /** RocksDB's settings, and the native objects behind them. */
 final class RocksOptions implements AutoCloseable {
   static final long MIN_MEMTABLE_BYTES = 4 << 20;
   static final int MIN_BACKGROUND_JOB_COUNT = 2;
 
-  /** A scan passes this many tombstones in about 4 ms; see journal/range-tombstones.md. */
-  static final int MAX_TOMBSTONE_RUN_LENGTH = 16_384;
-
   private final LRUCache blockCache;
   private final BloomFilter filter = new BloomFilter(10);
-
-  /** Marks a new file for compaction if it has a run of mostly tombstones. */
-  private final TablePropertiesCollectorFactory tombstoneCollector =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-          MAX_TOMBSTONE_RUN_LENGTH + MAX_TOMBSTONE_RUN_LENGTH / 16, MAX_TOMBSTONE_RUN_LENGTH, 0);
-
   private final Options options;
   private @Nullable Env memoryEnv;
   private @Nullable BackgroundIoPacer pacer;
@@ -46,7 +35,6 @@ final class RocksOptions implements AutoCloseable {
         ColumnFamilyOptions familyOptions = createFamilyOptions()) {
       options = new Options(databaseOptions, familyOptions);
     }
-    options.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
     options.setTableFormatConfig(
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
@@ -149,7 +137,6 @@ final class RocksOptions implements AutoCloseable {
       pacer.close();
     }
     filter.close();
-    tombstoneCollector.close();
     blockCache.close();
     if (memoryEnv != null) {
       memoryEnv.close();

@@ -344,11 +344,13 @@ public final class RocksStateStore implements StateStore, RowStore {
     isClosing = true;
     compactor.cancel();
     listener.onClosing();
+    options.getPacer().suspendPacing();
+    // Flushes, and then aborts a compaction of single files, which has no other cancellation.
+    database.cancelAllBackgroundWork(false);
     // Never unlocked, so that no further lease is granted.
     var _ = leases.writeLock();
     digests.releaseUnusedSnapshots(true);
     openSnapshots.forEach(SharedSnapshot::free);
-    options.getPacer().suspendPacing();
     database.close();
     writeOptions.close();
     latestOptions.close();

@@ -14,8 +14,8 @@ import org.rocksdb.Status;
 
 /**
  * Compacts the whole store in two cases that RocksDB leaves alone: most keys have been deleted and
- * few writes follow, or flushes have left many small blob files. It also flushes a memtable with
- * many tombstones, which RocksDB can compact away only once they are in a file.
+ * few writes follow, or flushes have left many small blob files. Otherwise it runs the {@link
+ * TombstoneCompactor}.
  */
 final class StoreCompactor {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -32,6 +32,7 @@ final class StoreCompactor {
 
   private final RocksDB database;
   private final RocksStateStore store;
+  private final TombstoneCompactor tombstones;
   private final BlobCollectionTuner blobCollection;
   private final Thread thread =
       Thread.ofPlatform().name("store-compactor").daemon().unstarted(this::run);
@@ -67,6 +68,9 @@ final class StoreCompactor {
       StoreListener listener) {
     this.database = database;
     this.store = store;
+    tombstones =
+        new TombstoneCompactor(
+            database, store, TombstoneCompactor.MAX_BUDGET_BYTES, System::nanoTime);
     this.blobCollection = blobCollection;
     this.digests = digests;
     this.listener = listener;
@@ -118,7 +122,6 @@ final class StoreCompactor {
 
   private void compactIfDue() {
     try {
-      scheduleTombstoneRemoval();
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
@@ -146,13 +149,15 @@ final class StoreCompactor {
         deletionSequence = database.getLatestSequenceNumber();
       }
       if ((isMostlyDeleted || isFragmented)
-          && !hasSnapshotBefore(deletionSequence)
+          && !tombstones.hasSnapshotBefore(deletionSequence)
           && 2 * liveBytes < getAvailableBytes()) {
         compactAllRows();
         deletionSequence = 0;
         peakKeyCount.compareAndSet(peakCount, keyCount);
         baselineSizeBytes = store.getSizeBytes();
         baselineKeyCount = Math.max(peakKeyCount.get(), readKeyCount());
+      } else {
+        tombstones.compactFiles();
       }
     } catch (RocksDBException failure) {
       // A cancellation or a full disk leaves the store intact. The next write reports a bad disk.
@@ -162,22 +167,6 @@ final class StoreCompactor {
     } catch (IOException failure) {
       listener.onFailure(new StoreException(failure));
     }
-  }
-
-  private void scheduleTombstoneRemoval() throws RocksDBException {
-    if (database.getLongProperty("rocksdb.num-deletes-active-mem-table")
-        >= RocksOptions.MAX_TOMBSTONE_RUN_LENGTH) {
-      store.startFlush();
-    }
-    // A file can be moved to the last level unchanged. RocksDB looks for tombstones there only when
-    // a snapshot is released, and a follower takes none.
-    database.releaseSnapshot(database.getSnapshot());
-  }
-
-  /** Such a snapshot would keep the deleted rows through a compaction. */
-  private boolean hasSnapshotBefore(long sequence) throws RocksDBException {
-    long oldestSequence = database.getLongProperty("rocksdb.oldest-snapshot-sequence");
-    return oldestSequence != 0 && oldestSequence < sequence;
   }
 
   private void compactAllRows() throws RocksDBException {

@@ -7,7 +7,7 @@ public final class Varints {
   private Varints() {}
 
   public static int getSize(long value) {
-    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
   }
 
   public static ByteBuffer writeLong(ByteBuffer target, long value) {

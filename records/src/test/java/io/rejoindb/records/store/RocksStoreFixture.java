@@ -37,7 +37,6 @@ abstract class RocksStoreFixture {
             row,
             new RowCache(0),
             RocksStoreFactory.OFFLINE_LISTENER);
-    store.startCompactor();
   }
 
   @AfterEach

@@ -7,6 +7,8 @@ import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,11 +47,8 @@ class TombstoneTest extends RocksStoreFixture {
   @ValueSource(ints = {20_000, 200_000})
   void runOfTombstonesIsRemovedWithoutAScanOrAFurtherWrite(int rowCount) throws Exception {
     applyKeyCount(1); // An empty store would be compacted as a whole.
-    List<RowKey> keys =
-        IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
-    applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
-    flushMemtable(); // RocksDB moves the first file of a store to the last level unchanged.
-    applyChanges(keys.stream().map(RowChange::delete).toList());
+    store.startCompactor();
+    putAndDeleteRows(rowCount);
 
     while (hasLongTombstoneRun()) {
       Thread.sleep(50);
@@ -58,6 +57,7 @@ class TombstoneTest extends RocksStoreFixture {
 
   @Test
   void transientKeysBesideLargeRecordsDoNotRepeatAFullCompaction() throws Exception {
+    store.startCompactor();
     applyKeyCount(100);
     applyChanges(List.of(RowChange.put(createKey(0), new byte[3 << 19])));
     applyKeyCount(1);
@@ -74,6 +74,29 @@ class TombstoneTest extends RocksStoreFixture {
     assertThat(store.getFlushedIndex()).isEqualTo(flushedIndex);
   }
 
+  @Test
+  void exhaustedBudgetPostponesTheNextCompaction() throws Exception {
+    AtomicLong nanos = new AtomicLong();
+    TombstoneCompactor compactor = new TombstoneCompactor(database, store, 1, nanos::get);
+    for (boolean isPostponed : new boolean[] {false, true}) {
+      putAndDeleteRows(20_000);
+      flushMemtable();
+      compactor.compactFiles();
+      assertThat(hasLongTombstoneRun()).isEqualTo(isPostponed);
+    }
+
+    nanos.set(TimeUnit.SECONDS.toNanos(1));
+    compactor.compactFiles();
+    assertThat(hasLongTombstoneRun()).isFalse();
+  }
+
+  private void putAndDeleteRows(int rowCount) throws IOException {
+    List<RowKey> keys =
+        IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
+    applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
+    applyChanges(keys.stream().map(RowChange::delete).toList());
+  }
+
   private void applyKeyCount(long keyCount) throws IOException {
     byte[] row = ByteBuffer.allocate(Long.BYTES).putLong(keyCount).array();
     applyChanges(List.of(RowChange.put(RowKey.of(RowFamily.METADATA.allocateKey(0)), row)));
@@ -86,7 +109,7 @@ class TombstoneTest extends RocksStoreFixture {
             null,
             RowFamily.RECORD.getRange(),
             ScanOrder.ASCENDING,
-            RocksOptions.MAX_TOMBSTONE_RUN_LENGTH)) {
+            TombstoneCompactor.MIN_TOMBSTONE_COUNT)) {
       assertThat(rows.advance()).isFalse();
       return rows.hasHitSkipLimit();
     }
