@@ -88,7 +88,7 @@ class LargeValuesTest {
     try (RocksDB database = RocksDB.openReadOnly(StoreDirectories.findInVolume(volume).toString());
         RocksIterator rows = database.newIterator()) {
       rows.seek(new byte[] {RowFamily.CHUNK.getPrefix()});
-      assertThat(rows.key()).containsExactly(RowFamily.METADATA.getPrefix());
+      assertThat(rows.key()).containsExactly(RowFamily.GROUP_SETTINGS.getPrefix());
     }
   }
 }
