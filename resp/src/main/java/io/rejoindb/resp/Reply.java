@@ -3,9 +3,9 @@ package io.rejoindb.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,9 +272,17 @@ public sealed interface Reply {
     public Reply toArray(RespVersion version) {
       return version == RespVersion.RESP3
           ? array(
-              IntStream.range(0, elements.size() / 2)
-                  .mapToObj(index -> array(elements.subList(2 * index, 2 * index + 2)))
-                  .toList())
+              new AbstractList<Reply>() {
+                @Override
+                public Reply get(int index) {
+                  return array(elements.get(2 * index), elements.get(2 * index + 1));
+                }
+
+                @Override
+                public int size() {
+                  return elements.size() / 2;
+                }
+              })
           : array(elements);
     }
 

@@ -5,6 +5,7 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.command.Command.Kind;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +23,14 @@ final class CommandGroup {
   }
 
   CommandGroup addRead(String name, int arity, KeyPositions keys, Handler<KeyspaceReader> handler) {
-    commands.add(new Command(name, groupName, arity, keys, Kind.READ, handler));
+    commands.add(
+        new Command(
+            name,
+            groupName,
+            arity,
+            keys,
+            Kind.READ,
+            (keyspace, arguments) -> executeHandler(handler, keyspace, arguments)));
     return this;
   }
 
@@ -31,9 +39,15 @@ final class CommandGroup {
     Handler<KeyspaceReader> atomicHandler =
         (keyspace, arguments) -> {
           KeyspaceWriter writer = (KeyspaceWriter) keyspace;
-          return writer.runAtomically(() -> handler.execute(writer, arguments));
+          return writer.runAtomically(() -> executeHandler(handler, writer, arguments));
         };
     commands.add(new Command(name, groupName, arity, keys, Kind.WRITE, atomicHandler));
     return this;
+  }
+
+  private static <K extends KeyspaceReader> Reply executeHandler(
+      Handler<K> handler, K keyspace, Arguments arguments) {
+    long startHeldBytes = keyspace.getHeldBytes();
+    return keyspace.countReply(handler.execute(keyspace, arguments), startHeldBytes);
   }
 }

@@ -5,29 +5,30 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.StoredRecord;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** One {@code IF} clause of {@code RJ.TXN}, and the index of the word that follows it. */
-record Condition(Predicate<KeyspaceReader> predicate, int endIndex) {
+record Condition(BooleanSupplier predicate, int endIndex) {
   /** Parses {@code key condition...} at {@code index}. */
-  static Condition parse(Arguments arguments, int index) {
+  static Condition parse(KeyspaceReader keyspace, Arguments arguments, int index) {
     byte[] key = arguments.getBytes(index);
     return switch (arguments.getKeyword(index + 1)) {
-      case "EXISTS" -> new Condition(keyspace -> keyspace.getVersion(key) != 0, index + 2);
-      case "MISSING" -> new Condition(keyspace -> keyspace.getVersion(key) == 0, index + 2);
+      case "EXISTS" -> new Condition(() -> keyspace.getVersion(key) != 0, index + 2);
+      case "MISSING" -> new Condition(() -> keyspace.getVersion(key) == 0, index + 2);
       case "VERSION" -> {
         long version = arguments.getLong(index + 2);
-        yield new Condition(keyspace -> keyspace.getVersion(key) == version, index + 3);
+        yield new Condition(() -> keyspace.getVersion(key) == version, index + 3);
       }
       case "VALUE" -> {
-        Predicate<byte[]> comparison = parseComparison(arguments, index + 2);
-        yield new Condition(keyspace -> testString(keyspace, key, comparison), index + 4);
+        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 2);
+        yield new Condition(() -> testString(keyspace, key, comparison), index + 4);
       }
       case "FIELD" -> {
         byte[] field = arguments.getBytes(index + 2);
-        Predicate<byte[]> comparison = parseComparison(arguments, index + 3);
-        yield new Condition(keyspace -> testField(keyspace, key, field, comparison), index + 5);
+        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 3);
+        yield new Condition(() -> testField(keyspace, key, field, comparison), index + 5);
       }
       default ->
           throw new CommandException(
@@ -50,15 +51,16 @@ record Condition(Predicate<KeyspaceReader> predicate, int endIndex) {
     return value != null && comparison.test(value);
   }
 
-  private static Predicate<byte[]> parseComparison(Arguments arguments, int index) {
+  private static Predicate<byte[]> parseComparison(
+      KeyspaceReader keyspace, Arguments arguments, int index) {
     byte[] operand = arguments.getBytes(index + 1);
     return switch (arguments.getKeyword(index)) {
       case "EQ" -> value -> Arrays.equals(value, operand);
       case "NE" -> value -> !Arrays.equals(value, operand);
-      case "LT" -> compareNumbers(operand, order -> order < 0);
-      case "LE" -> compareNumbers(operand, order -> order <= 0);
-      case "GT" -> compareNumbers(operand, order -> order > 0);
-      case "GE" -> compareNumbers(operand, order -> order >= 0);
+      case "LT" -> compareNumbers(keyspace, operand, order -> order < 0);
+      case "LE" -> compareNumbers(keyspace, operand, order -> order <= 0);
+      case "GT" -> compareNumbers(keyspace, operand, order -> order > 0);
+      case "GE" -> compareNumbers(keyspace, operand, order -> order >= 0);
       default ->
           throw new CommandException(
               "ERR unknown operator '%s'; expected EQ, NE, LT, LE, GT or GE"
@@ -66,13 +68,14 @@ record Condition(Predicate<KeyspaceReader> predicate, int endIndex) {
     };
   }
 
-  private static Predicate<byte[]> compareNumbers(byte[] operand, IntPredicate acceptsOrder) {
-    BigDecimal bound = ExtendedFloat.parseDecimal(operand);
+  private static Predicate<byte[]> compareNumbers(
+      KeyspaceReader keyspace, byte[] operand, IntPredicate acceptsOrder) {
+    BigDecimal bound = ExtendedFloat.parseDecimal(keyspace, operand);
     if (bound == null) {
       throw new CommandException("ERR the operand of LT, LE, GT or GE is not a decimal number");
     }
     return value -> {
-      BigDecimal number = ExtendedFloat.parseDecimal(value);
+      BigDecimal number = ExtendedFloat.parseDecimal(keyspace, value);
       return number != null && acceptsOrder.test(number.compareTo(bound));
     };
   }

@@ -49,8 +49,9 @@ final class CounterCommands {
     ExtendedFloat value =
         current == null
             ? ExtendedFloat.ZERO
-            : ExtendedFloat.parse(current.copyString(), FLOAT_ERROR);
-    byte[] sum = value.addAndFormat(ExtendedFloat.parse(arguments.getBytes(2), FLOAT_ERROR));
+            : ExtendedFloat.parse(keyspace, current.copyString(), FLOAT_ERROR);
+    byte[] sum =
+        value.addAndFormat(ExtendedFloat.parse(keyspace, arguments.getBytes(2), FLOAT_ERROR));
     keyspace.updateString(arguments.getKey(), current, sum);
     return Reply.bulk(sum);
   }

@@ -3,6 +3,7 @@ package io.rejoindb.records.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -28,8 +29,8 @@ record ExtendedFloat(@Nullable BigDecimal value) {
       Set.of("inf", "+inf", "-inf", "infinity", "+infinity", "-infinity");
 
   /** Parses a float, and throws {@code error} if {@code text} is none. */
-  static ExtendedFloat parse(byte[] text, String error) {
-    BigDecimal decimal = parseDecimal(text);
+  static ExtendedFloat parse(KeyspaceReader keyspace, byte[] text, String error) {
+    BigDecimal decimal = parseDecimal(keyspace, text);
     if (decimal != null) {
       ExtendedFloat result = round(decimal);
       if (!result.isInfinite()) {
@@ -43,17 +44,22 @@ record ExtendedFloat(@Nullable BigDecimal value) {
   }
 
   /** Returns the exact value of a decimal number within the range of this type, or null. */
-  static @Nullable BigDecimal parseDecimal(byte[] text) {
+  static @Nullable BigDecimal parseDecimal(KeyspaceReader keyspace, byte[] text) {
     if (text.length >= MAX_TEXT_LENGTH) {
       return null;
     }
     try {
+      countWork(keyspace, text.length);
       BigDecimal decimal = new BigDecimal(new String(text, ISO_8859_1));
       if (decimal.signum() == 0) {
         return BigDecimal.ZERO;
       }
       long exponent = (long) decimal.precision() - decimal.scale() - 1;
-      return Math.abs(exponent) > MAX_DECIMAL_EXPONENT ? null : decimal;
+      if (Math.abs(exponent) > MAX_DECIMAL_EXPONENT) {
+        return null;
+      }
+      countWork(keyspace, Math.abs(exponent));
+      return decimal;
     } catch (NumberFormatException _) {
       return null;
     }
@@ -74,6 +80,11 @@ record ExtendedFloat(@Nullable BigDecimal value) {
         .stripTrailingZeros()
         .toPlainString()
         .getBytes(ISO_8859_1);
+  }
+
+  /** Arithmetic on thousands of digits takes milliseconds, in proportion to their square. */
+  private static void countWork(KeyspaceReader keyspace, long digitCount) {
+    keyspace.countWork(digitCount * digitCount / 8);
   }
 
   private static ExtendedFloat round(BigDecimal exact) {

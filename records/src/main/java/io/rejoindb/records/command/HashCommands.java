@@ -122,7 +122,7 @@ final class HashCommands {
 
   private static Reply executeHincrbyfloat(KeyspaceWriter keyspace, Arguments arguments) {
     ExtendedFloat increment =
-        ExtendedFloat.parse(arguments.getBytes(3), CounterCommands.FLOAT_ERROR);
+        ExtendedFloat.parse(keyspace, arguments.getBytes(3), CounterCommands.FLOAT_ERROR);
     if (increment.isInfinite()) {
       throw new CommandException("ERR value is NaN or Infinity");
     }
@@ -131,7 +131,7 @@ final class HashCommands {
     ExtendedFloat value =
         current == null
             ? ExtendedFloat.ZERO
-            : ExtendedFloat.parse(current, "ERR hash value is not a float");
+            : ExtendedFloat.parse(keyspace, current, "ERR hash value is not a float");
     byte[] sum = value.addAndFormat(increment);
     hash.putField(arguments.getBytes(2), sum);
     hash.save();

@@ -11,6 +11,7 @@ import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -74,10 +75,19 @@ final class HashScanCommands {
     if (count < -MAX_RANDOM_COUNT || (withValues && count > Long.MAX_VALUE / 2)) {
       throw new CommandException("ERR value is out of range");
     }
-    List<HashField> fields = pickFields(keyspace, arguments.getKey(), count);
-    return withValues
-        ? new Reply.Pairs(Replies.flattenFields(fields))
-        : Reply.array(fields.stream().map(field -> Reply.bulk(field.name())).toList());
+    // Repetitions share their objects: copying millions of them makes a long garbage collection.
+    IdentityHashMap<HashField, List<Reply>> repliesByField = new IdentityHashMap<>();
+    List<Reply> elements = new ArrayList<>();
+    for (HashField field : pickFields(keyspace, arguments.getKey(), count)) {
+      elements.addAll(
+          repliesByField.computeIfAbsent(
+              field,
+              _ ->
+                  withValues
+                      ? List.of(Reply.bulk(field.name()), Reply.bulk(field.value()))
+                      : List.of(Reply.bulk(field.name()))));
+    }
+    return withValues ? new Reply.Pairs(elements) : Reply.array(elements);
   }
 
   /** Picks {@code count} distinct fields, or minus {@code count} fields with repetition. */

@@ -41,12 +41,12 @@ final class TransactionCommands {
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
       Arguments.checkKeyLength(arguments.getBytes(index + 1));
       checkSlot(arguments, arguments.getBytes(index + 1));
-      conditions.add(Condition.parse(arguments, index + 1));
+      conditions.add(Condition.parse(keyspace, arguments, index + 1));
       index = conditions.getLast().endIndex();
     }
     List<NestedCommand> commands = parseSteps(arguments, index);
     for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
-      if (!conditions.get(conditionIndex).predicate().test(keyspace)) {
+      if (!conditions.get(conditionIndex).predicate().getAsBoolean()) {
         return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));
       }
     }

@@ -28,6 +28,9 @@ public class KeyspaceReader {
   /** Stays reserved beyond each inlined part, so that the next one can at least be streamed. */
   private static final int HEADROOM_BYTES = 3 * STREAMED_PART_BYTES;
 
+  /** The reservation of a command's arguments covers a reply of this size. */
+  private static final int MAX_UNCOUNTED_BYTES = 128;
+
   private final RowReader rows;
   private @Nullable KeyspaceMetadata storedMetadata;
   private long readBytes;
@@ -76,6 +79,25 @@ public class KeyspaceReader {
    */
   public final void countWork(long byteCount) {
     rows.countWork(byteCount);
+  }
+
+  /** Returns the memory that the current request has reserved for its reply so far. */
+  public final long getHeldBytes() {
+    return resources == null ? 0 : resources.getHeldBytes();
+  }
+
+  /**
+   * Returns {@code reply}, after counting what it holds beyond the bytes counted since {@link
+   * #getHeldBytes} was {@code startHeldBytes}. A transaction keeps the replies of all its commands.
+   */
+  public final Reply countReply(Reply reply, long startHeldBytes) {
+    if (resources != null) {
+      long uncountedBytes = ReplySizes.estimateHeapBytes(reply) - (getHeldBytes() - startHeldBytes);
+      if (uncountedBytes > MAX_UNCOUNTED_BYTES) {
+        countReadBytes(uncountedBytes);
+      }
+    }
+    return reply;
   }
 
   /** Returns the reply of {@code command}, with no streamed part. */

@@ -34,10 +34,17 @@ import java.util.stream.Stream;
 public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   private static final byte[] ENCODED_OK = {};
 
+  /** Decoding makes objects of all elements, which take up to 16 times their encoded size. */
+  private static final int MAX_ELEMENT_COUNT = 200_000;
+
   /** Encodes {@code reply}, and throws a {@link CommandException} if it is too large to store. */
   public static TokenResult of(int slot, long fingerprint, Reply reply) {
     if (reply.equals(Reply.OK)) {
       return new TokenResult(slot, fingerprint, ENCODED_OK);
+    }
+    if (countElements(reply) > MAX_ELEMENT_COUNT) {
+      throw new CommandException(
+          "ERR the reply has more than " + MAX_ELEMENT_COUNT + " elements, the limit of RJ.ONCE");
     }
     ByteBuf encoded = Unpooled.buffer(32);
     ReplyEncoder encoder = new ReplyEncoder();
@@ -93,6 +100,24 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   static Reply createPairs(List<Reply> arrays) {
     return new Reply.Pairs(
         arrays.stream().flatMap(pair -> ((Reply.Array) pair).elements().stream()).toList());
+  }
+
+  private static long countElements(Reply reply) {
+    return switch (reply) {
+      case Reply.Array(List<Reply> elements) -> countElements(elements);
+      case Reply.Map(List<Reply> elements) -> countElements(elements);
+      case Reply.Pairs(List<Reply> elements) -> countElements(elements);
+      case Reply.EncodedMap map -> 2L * map.pairCount();
+      default -> 0;
+    };
+  }
+
+  private static long countElements(List<Reply> elements) {
+    long elementCount = elements.size();
+    for (Reply element : elements) {
+      elementCount += countElements(element);
+    }
+    return elementCount;
   }
 
   private static void writePairPaths(Reply reply, List<Integer> path, ByteBuf out) {

@@ -57,7 +57,7 @@ final class MeteredRows implements RowReader {
   @Override
   public byte @Nullable [] getValue(RowKey key) {
     byte[] value = rows.getValue(key);
-    countWork(LOOKUP_WORK_BYTES + (value == null ? 0L : value.length));
+    countWork(LOOKUP_WORK_BYTES + (value == null ? 0L : value.length) + key.bytes().length);
     return value;
   }
 

@@ -1,0 +1,51 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.records.serving.Workers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Commands whose memory or time is far above the size of the rows that they read. */
+class CommandCostTest {
+  private static final String LONG_NUMBER = "7".repeat(4_900);
+
+  private final SteppedReplica replica = new SteppedReplica();
+
+  @Test
+  void tokenRemembersAReplyOnlyUpToTheElementLimit() {
+    replica.call("HSET {t}h f v");
+    String request =
+        "RJ.ONCE {t} token RJ.TXN {t} DO 2 INCR {t}c DO 4 HRANDFIELD {t}h %d WITHVALUES";
+    assertThat(replica.call(request.formatted(-100_000)).substring(0, 50))
+        .startsWith("ERR the reply has more than 200000 elements");
+    assertThat(replica.call("EXISTS {t}c")).isEqualTo("0");
+
+    String reply = replica.call(request.formatted(-99_990));
+    assertThat(replica.call(request.formatted(-99_990))).isEqualTo(reply);
+    assertThat(replica.call("GET {t}c")).isEqualTo("1");
+  }
+
+  static Stream<String> listSlowRequests() {
+    return Stream.of(
+        "INCRBYFLOAT {t}a 1e4900",
+        "HINCRBYFLOAT {t}h f 1e-4900",
+        "RJ.TXN {t} IF {t}long VALUE GT 0",
+        "DEL" + (" {t}" + "k".repeat(4_000)).repeat(500));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listSlowRequests")
+  void slowRequestLeavesTheLoop(String request) {
+    replica.call("SET {t}long " + LONG_NUMBER);
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection connection = replica.start(request);
+    assertThat(replica.call("INCRBYFLOAT other 0.1")).isEqualTo("0.1");
+    assertThat(connection.getReplies()).isEmpty();
+
+    replica.deliverResults(replica.runWorkersAndWithholdResults());
+    assertThat(connection.getReplies()).singleElement().asString().doesNotStartWith("ERR");
+  }
+}
