@@ -37,6 +37,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final FlowControl flowControl;
   private final PipelineRefusal pipelineRefusal;
   private final StallMonitor stallMonitor;
+  private final BulkDetector bulkDetector = new BulkDetector();
 
   private volatile ConnectionLoop loop;
   private RequestRouter<Exchange> router;
@@ -90,6 +91,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       return;
     }
     receivedBytes += bytes.readableBytes();
+    bulkDetector.recordBytes(receivedBytes + reader.getPartialRequestBytes());
     pipelineRefusal.recordInput();
     if (!input.addBuffer(bytes)) {
       evict();
@@ -221,6 +223,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
     long byteCount = receivedBytes + output.takeEncodedBytes();
     receivedBytes = 0;
+    bulkDetector.finishPass(byteCount + reader.getPartialRequestBytes(), lastProgressNanos);
     if (byteCount >= ConnectionLoops.BYTES_PER_WORK_UNIT) {
       context
           .loops()
@@ -318,9 +321,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** A connection stays where it is until it has authenticated, and while a refusal lasts. */
   private @Nullable ConnectionLoop findMoveTarget() {
-    ConnectionLoop target = context.loops().chooseLoop(client.id);
+    ConnectionLoop target =
+        bulkDetector.isBulk()
+            ? context.loops().chooseBulkLoop(client.id)
+            : context.loops().chooseLoop(client.id);
     return !target.equals(loop)
-            && hasReceivedCommand
+            && (hasReceivedCommand || bulkDetector.isBulk())
             && client.role != null
             && !pipelineRefusal.isActive()
         ? target

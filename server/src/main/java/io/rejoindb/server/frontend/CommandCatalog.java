@@ -17,10 +17,7 @@ final class CommandCatalog {
     return List.of(
         LocalCommand.create("command", -1, (_, _) -> Entries.ALL),
         LocalCommand.create("command|count", 2, (_, _) -> Reply.integer(Entries.BY_NAME.size())),
-        LocalCommand.create(
-            "command|list",
-            2,
-            (_, _) -> Reply.array(Entries.BY_NAME.keySet().stream().map(Reply::bulk).toList())),
+        LocalCommand.create("command|list", 2, (_, _) -> Entries.NAMES),
         LocalCommand.create("command|info", -2, (_, words) -> executeInfo(words)),
         LocalCommand.create("command|getkeys", -3, (_, words) -> executeGetKeys(words)));
   }
@@ -52,6 +49,8 @@ final class CommandCatalog {
   /** Is initialized on first use, when the table of local commands is complete. */
   private static final class Entries {
     static final Map<String, Reply> BY_NAME = createEntries();
+    static final Reply NAMES =
+        Reply.preEncode(Reply.array(BY_NAME.keySet().stream().map(Reply::bulk).toList()));
     static final Reply ALL = Reply.preEncode(Reply.array(List.copyOf(BY_NAME.values())));
 
     private static Map<String, Reply> createEntries() {

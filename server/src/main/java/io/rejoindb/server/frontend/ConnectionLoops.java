@@ -31,7 +31,10 @@ final class ConnectionLoops {
   private static final long LIGHT_WORK_PER_SECOND = 2_500;
 
   private final ConnectionLoop coreLoop;
+
+  /** Those at odd indexes are for bulk connections. */
   private final List<ConnectionLoop> workerLoops;
+
   private final List<ConnectionLoop> allLoops;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
@@ -43,7 +46,7 @@ final class ConnectionLoops {
   ConnectionLoops(EventLoop coreEventLoop, int workerLoopCount) {
     coreLoop = new ConnectionLoop(coreEventLoop);
     workerLoops =
-        IntStream.range(0, workerLoopCount)
+        IntStream.range(0, 2 * workerLoopCount)
             .mapToObj(index -> new ConnectionLoop(Channels.createEventLoop("client-" + index)))
             .toList();
     allLoops = Stream.concat(Stream.of(coreLoop), workerLoops.stream()).toList();
@@ -56,8 +59,15 @@ final class ConnectionLoops {
   /** Returns the loop on which the connection with {@code connectionId} should be now. */
   ConnectionLoop chooseLoop(long connectionId) {
     return isLoadHeavy || isGroupHot
-        ? workerLoops.get((int) (connectionId % workerLoops.size()))
+        ? workerLoops.get((int) (2 * connectionId % workerLoops.size()))
         : coreLoop;
+  }
+
+  /** Returns the loop for a connection whose large requests would delay the others on its loop. */
+  ConnectionLoop chooseBulkLoop(long connectionId) {
+    return workerLoops.isEmpty()
+        ? coreLoop
+        : workerLoops.get((int) ((2 * connectionId + 1) % workerLoops.size()));
   }
 
   /** Uses the worker loops whatever this process's own load is, and starts them ahead of need. */

@@ -55,6 +55,11 @@ final class RequestReader {
     return !hasInput() && !decoder.hasPartialRequest();
   }
 
+  /** Returns the memory that the request which is being decoded has declared so far. */
+  long getPartialRequestBytes() {
+    return reservation.getBytes();
+  }
+
   boolean isWaitingForMemory() {
     return reservation.isWaiting();
   }

@@ -21,6 +21,13 @@ class ConnectionLoopsTest {
     assertThat(loops.chooseLoop(1)).isEqualTo(loops.getCoreLoop());
   }
 
+  @Test
+  void bulkConnectionsShareNoLoopWithOthersAtAnyLoad() {
+    assertThat(loops.chooseBulkLoop(1)).isNotEqualTo(loops.chooseLoop(1));
+    loops.recordWork(loops.getCoreLoop(), 10_000, System.nanoTime());
+    assertThat(loops.chooseBulkLoop(1)).isNotIn(loops.chooseLoop(1), loops.getCoreLoop());
+  }
+
   private void runLoad(int... requestCountPerSecond) {
     for (int requestCount : requestCountPerSecond) {
       loops.recordWork(loops.chooseLoop(1), requestCount, System.nanoTime());

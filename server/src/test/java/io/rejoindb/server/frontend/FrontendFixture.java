@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
 
@@ -89,6 +90,16 @@ final class FrontendFixture implements AutoCloseable {
 
   void clearLeader() {
     coreLoop.submit(() -> topology.setOwnLeader(null)).syncUninterruptibly();
+  }
+
+  /** Keeps the core's loop busy until {@code release} completes. */
+  void blockCoreLoop(CompletableFuture<?> release) {
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
+    coreLoop.execute(() -> {
+      started.complete(true);
+      release.join();
+    });
+    started.join();
   }
 
   long getCount(FrontendCounter counter) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,32 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     assertThat(client.callAll(LARGE_SET, "INCR c")).containsExactly("OK", "1");
     assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+  }
+
+  @Test
+  void movesAConnectionOffTheCoreLoopBeforeItsLargeRequestRuns() throws IOException {
+    startFollower();
+    RespSocket observer = server.connect();
+    client.sendRaw("*10002\r\n$6\r\nCONFIG\r\n$3\r\nGET\r\n");
+    await().until(() -> getReservedBytes(observer) > 256 << 10);
+
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    server.blockCoreLoop(release);
+    try {
+      client.sendRaw("$9\r\ndatabases\r\n".repeat(10_000));
+      assertThat(client.receive()).contains("databases");
+    } finally {
+      release.complete(true);
+    }
+  }
+
+  @Test
+  void abortsATransactionWhoseComputedRepliesExceedTheLimit() throws IOException {
+    startLeader();
+    client.call("MSET {b}1 " + "a".repeat(50) + " {b}2 " + "ab".repeat(50));
+    String reply = client.call("RJ.TXN b DO 2 INCR b" + " DO 4 LCS {b}1 {b}2 IDX".repeat(20_000));
+    assertThat(reply.substring(0, 100)).startsWith("-TXNABORT").contains("reads more than");
+    assertThat(client.call("EXISTS b")).isEqualTo("0");
   }
 
   @Test

@@ -1,0 +1,35 @@
+package io.rejoindb.server.frontend;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Says whether a connection has lately moved many bytes at once. Decoding and checking one large
+ * request can take its loop hundreds of milliseconds, so the connection must move before that.
+ */
+final class BulkDetector {
+  private static final int MIN_BULK_BYTES = 64 << 10;
+  private static final long BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private boolean isBulk;
+  private boolean isPassLarge;
+  private long lastLargePassNanos;
+
+  boolean isBulk() {
+    return isBulk;
+  }
+
+  /** Records that the current pass handles at least {@code byteCount} bytes. */
+  void recordBytes(long byteCount) {
+    isPassLarge |= byteCount >= MIN_BULK_BYTES;
+    isBulk |= isPassLarge;
+  }
+
+  void finishPass(long byteCount, long nowNanos) {
+    recordBytes(byteCount);
+    if (isPassLarge) {
+      isPassLarge = false;
+      lastLargePassNanos = nowNanos;
+    }
+    isBulk &= nowNanos - lastLargePassNanos < BULK_DURATION_NANOS;
+  }
+}
