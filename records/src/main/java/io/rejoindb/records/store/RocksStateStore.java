@@ -306,22 +306,16 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   @Override
   public void requestFlush() throws IOException {
-    try {
-      startFlush();
-    } catch (RocksDBException failure) {
-      // RocksDB rejects the request while it has stopped writes for a compaction backlog.
-      if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.TryAgain) {
-        throw RocksFailures.translate(failure);
-      }
-    }
-  }
-
-  void startFlush() throws RocksDBException {
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       // Requests repeat until the flush ends. Each would seal a memtable, until writes stop.
       if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
         database.flush(flushOptions);
+      }
+    } catch (RocksDBException failure) {
+      // RocksDB rejects the request while it has stopped writes for a compaction backlog.
+      if (failure.getStatus() == null || failure.getStatus().getCode() != Status.Code.TryAgain) {
+        throw RocksFailures.translate(failure);
       }
     }
   }

@@ -69,8 +69,7 @@ final class StoreCompactor {
     this.database = database;
     this.store = store;
     tombstones =
-        new TombstoneCompactor(
-            database, store, TombstoneCompactor.MAX_BUDGET_BYTES, System::nanoTime);
+        new TombstoneCompactor(database, TombstoneCompactor.MAX_BUDGET_BYTES, System::nanoTime);
     this.blobCollection = blobCollection;
     this.digests = digests;
     this.listener = listener;

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -26,23 +27,20 @@ final class TombstoneCompactor {
   private static final long OUTPUT_FILE_BYTES = 64 << 20;
 
   private final RocksDB database;
-  private final RocksStateStore store;
   private final long maxBudgetBytes;
   private final LongSupplier nanoClock;
   private double budgetBytes;
   private long lastRefillNanos;
 
-  TombstoneCompactor(
-      RocksDB database, RocksStateStore store, long maxBudgetBytes, LongSupplier nanoClock) {
+  TombstoneCompactor(RocksDB database, long maxBudgetBytes, LongSupplier nanoClock) {
     this.database = database;
-    this.store = store;
     this.maxBudgetBytes = maxBudgetBytes;
     this.nanoClock = nanoClock;
     budgetBytes = (double) maxBudgetBytes;
     lastRefillNanos = nanoClock.getAsLong();
   }
 
-  /** Compacts until no such file or no budget is left. A memtable is flushed for the next call. */
+  /** Compacts until no such file or no budget is left. It starts with the memtable. */
   void compactFiles() throws RocksDBException {
     long elapsedNanos = nanoClock.getAsLong() - lastRefillNanos;
     lastRefillNanos += elapsedNanos;
@@ -52,7 +50,9 @@ final class TombstoneCompactor {
         && hasManyTombstones(
             database.getLongProperty("rocksdb.num-deletes-active-mem-table"),
             database.getLongProperty("rocksdb.num-entries-active-mem-table"))) {
-      store.startFlush();
+      try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+        database.flush(options);
+      }
     }
     for (LiveFileMetaData file;
         budgetBytes > 0

@@ -4,51 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rejoindb.consensus.model.DataEntry;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.storage.AppliedState;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-class FlushRequestTest {
-
-  @TempDir Path directory;
-  private RocksDB database;
-  private RocksStateStore store;
-
+class FlushRequestTest extends RocksStoreFixture {
   @BeforeEach
-  void openStore() throws Exception {
-    RocksDB.loadLibrary();
-    RocksOptions options = new RocksOptions(1 << 20);
-    options.addPacer();
-    database = RocksDB.open(options.getOptions(), directory.toString());
-    AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
-    store =
-        new RocksStateStore(
-            directory::resolve,
-            database,
-            options,
-            row,
-            new RowCache(0),
-            RocksStoreFactory.OFFLINE_LISTENER);
+  void pauseBackgroundWork() throws RocksDBException {
     database.pauseBackgroundWork();
   }
 
   @AfterEach
-  void closeStore() throws RocksDBException {
+  void resumeBackgroundWork() throws RocksDBException {
     database.continueBackgroundWork();
-    store.close();
   }
 
   @Test

@@ -77,7 +77,7 @@ class TombstoneTest extends RocksStoreFixture {
   @Test
   void exhaustedBudgetPostponesTheNextCompaction() throws Exception {
     AtomicLong nanos = new AtomicLong();
-    TombstoneCompactor compactor = new TombstoneCompactor(database, store, 1, nanos::get);
+    TombstoneCompactor compactor = new TombstoneCompactor(database, 1, nanos::get);
     for (boolean isPostponed : new boolean[] {false, true}) {
       putAndDeleteRows(20_000);
       flushMemtable();
