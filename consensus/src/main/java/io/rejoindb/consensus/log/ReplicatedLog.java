@@ -135,7 +135,11 @@ public final class ReplicatedLog implements LogView {
     LogIndex previousIndex = entries.getFirst().index().previous();
     if (getLastIndex().isAfter(previousIndex)) {
       if (isRecoveryMembership(entries.getFirst())) {
-        setEntriesAside(entries.getFirst().position());
+        setEntriesAside(
+            previousIndex.next(),
+            "conflict with the recovery at "
+                + entries.getFirst().position()
+                + ", which did not see them");
       }
       truncateAfter(previousIndex);
     }
@@ -170,16 +174,11 @@ public final class ReplicatedLog implements LogView {
    * A recovery that had seen this log would have kept all of it. Beyond the fault bound, the
    * entries that it replaces may be the last copy of acknowledged writes.
    */
-  private void setEntriesAside(LogPosition recoveryPosition) {
+  public void setEntriesAside(LogIndex firstIndex, String reason) {
     String detail =
-        "entries "
-            + getPosition(recoveryPosition.index())
-            + " to "
-            + getLastPosition()
-            + " conflict with the recovery at "
-            + recoveryPosition
-            + ", which did not see them; a copy stays in a set-aside-log directory of the volume";
-    storage.setEntriesAside(recoveryPosition.index(), state.getWrites().trackWrite(() -> {}));
+        "entries %s to %s %s; a copy stays in a set-aside-log directory of the volume"
+            .formatted(getPosition(firstIndex), getLastPosition(), reason);
+    storage.setEntriesAside(firstIndex, state.getWrites().trackWrite(() -> {}));
     events.emitEvent(ReplicaEvent.Kind.LOG_SET_ASIDE, detail);
   }
 

@@ -8,7 +8,11 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
@@ -19,6 +23,7 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's image and installs it, if it is still an improvement once it has arrived. */
@@ -160,6 +165,11 @@ public final class ImageFetcher {
     state.observeTerm(summary.lastPosition().term());
     state.becomeFollower("an image replaces the log");
     applier.restartAfter(summary.appliedIndex());
+    if (mayHaveUnseenEntries(summary)) {
+      log.setEntriesAside(
+          log.getCommitIndex().next(),
+          "cannot be compared with the snapshot, and a recovery may have gone without them");
+    }
     log.install(
         summary,
         () ->
@@ -168,6 +178,28 @@ public final class ImageFetcher {
                     ? ReplicaEvent.Kind.LOG_COPY_INSTALLED
                     : ReplicaEvent.Kind.SNAPSHOT_INSTALLED,
                 "from " + peer + "; the log ends at " + summary.lastPosition()));
+  }
+
+  /**
+   * A compacted recovery leaves no entry to conflict with. It shows only in having given a majority
+   * of the data seats new generations, which as many single restarts do too.
+   */
+  private boolean mayHaveUnseenEntries(LogSummary image) {
+    MembershipEntry own = log.findLatestMembership();
+    if (own == null
+        || image.memberships().isEmpty()
+        || !log.getLastIndex().isAfter(log.getCommitIndex())
+        || log.getLastPosition().term().equals(image.lastPosition().term())) {
+      return false;
+    }
+    Membership latest = image.memberships().getLast().membership();
+    int renewedCount =
+        latest.countSeats(seat -> {
+          Seat earlier = own.membership().findSeat(seat.name());
+          return !seat.isWitness()
+              && (earlier == null || !Objects.equals(earlier.generation(), seat.generation()));
+        });
+    return renewedCount >= Quorum.getDataMajority(latest);
   }
 
   private boolean acceptsImageOf(HistoryId historyId) {

@@ -163,22 +163,34 @@ final class DonorScenarios {
 
   /** A appends an entry that reaches nobody. The witness stands in for A, which then returns. */
   static void returnWithUnseenEntries(Script script) {
+    long writeId = returnWithUnseenWrite(script, script::requireWrite);
+    script.check(
+        "A has set its last entry aside", listSetAsideWriteIds(script).equals(List.of(writeId)));
+  }
+
+  /** The same, after the others have compacted the recovery's entry. */
+  static void returnWithUnseenEntriesToSnapshot(Script script) {
+    long writeId = returnWithUnseenWrite(script, script::requireCompaction);
+    script.check("A has set its last entry aside", listSetAsideWriteIds(script).contains(writeId));
+    script.check(
+        "A has installed a snapshot", script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED) > 0);
+  }
+
+  private static long returnWithUnseenWrite(Script script, Runnable laterWrites) {
     script.partition("A");
     ClientRequest write = script.submitWrites().getFirst();
     script.settle();
     script.cutPower("ABCDEW");
     script.heal();
     script.restart("BCDEW");
-    script.requireWrite();
+    laterWrites.run();
     script.requireConvergence();
     script.cutPower("A");
-    script.check(
-        "A has set its last entry aside",
-        listSetAsideWriteIds(script.listProcesses("A").getFirst().getVolume())
-            .equals(List.of(write.getId())));
+    return write.getId();
   }
 
-  private static List<Long> listSetAsideWriteIds(SimulatedVolume volume) {
+  private static List<Long> listSetAsideWriteIds(Script script) {
+    SimulatedVolume volume = script.listProcesses("A").getFirst().getVolume();
     Disk disk = new SimulatedDisk(volume.getDevice(), new SeededRandom(0), () -> {});
     List<Long> writeIds = new ArrayList<>();
     try {
