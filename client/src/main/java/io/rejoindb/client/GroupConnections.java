@@ -55,7 +55,10 @@ final class GroupConnections {
     for (TrafficClass trafficClass : leaderConnections.keySet()) {
       Connection connection = standbyConnections.get(trafficClass);
       if (connection == null || !connection.address.equals(standby)) {
-        standbyConnections.put(trafficClass, openConnection(standby));
+        connection = openConnection(standby);
+        // After this request, a standby holds calls that arrive before it knows of the change.
+        connection.send(Request.createInternal(GroupRefresher.STANDBY_REQUEST, reply -> {}));
+        standbyConnections.put(trafficClass, connection);
       }
     }
   }
@@ -107,12 +110,14 @@ final class GroupConnections {
   void closeStaleConnections(long nowNanos) {
     for (Connection connection : List.copyOf(openConnections)) {
       long silenceNanos = connection.getSilenceNanos(nowNanos);
+      boolean isStandby = standbyConnections.containsValue(connection);
+      boolean isAwaited =
+          leaderConnections.containsValue(connection) || (isStandby && !connection.isEstablished());
       boolean isStale =
-          leaderConnections.containsValue(connection)
+          isAwaited
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
               : silenceNanos > ProbeDelay.MIN_NANOS
-                  || (connection.getPendingCount() == 0
-                      && !standbyConnections.containsValue(connection));
+                  || (connection.getPendingCount() == 0 && !isStandby);
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
       }

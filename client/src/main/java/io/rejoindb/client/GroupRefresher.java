@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * of a call where possible: for a nearly idle client they would be a third of all packets.
  */
 final class GroupRefresher {
-  private static final byte[][] STANDBY_REQUEST = Arguments.encodeAll("RJ.STANDBY");
+  static final byte[][] STANDBY_REQUEST = Arguments.encodeAll("RJ.STANDBY");
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Bounds the refreshes per second of an I/O thread, however many groups it uses. */
