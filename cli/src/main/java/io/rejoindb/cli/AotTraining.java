@@ -19,7 +19,6 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.lifecycle.ServerProcess;
-import io.rejoindb.server.warmup.LeaderWarmUp;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
@@ -86,7 +85,6 @@ final class AotTraining {
   }
 
   private void runSteps() throws IOException, InterruptedException {
-    LeaderWarmUp.run();
     initializeCluster();
     restartLeaderUnderLoad();
     restartMembers(LAYOUT.getAllProcesses());

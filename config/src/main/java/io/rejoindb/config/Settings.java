@@ -145,7 +145,7 @@ public final class Settings {
           Setting.ofBoolean(
               "leaders.warm_up",
               true,
-              "Run requests on data in memory after each start, to be fast when first leading."));
+              "Mirror a sample of requests to the standby, so that it is fast when it takes over."));
 
   public static final Setting<Duration> TOKEN_WINDOW =
       register(

@@ -32,9 +32,9 @@ public record RecordOptions(
         clock);
   }
 
-  ServingOptions toServingOptions() {
+  ServingOptions toServingOptions(AgreedClock sessionClock) {
     return new ServingOptions(
-        maxQueueDelay, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES, tokenPolicy, clock);
+        maxQueueDelay, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES, tokenPolicy, sessionClock);
   }
 
   /** Returns the defaults for a service whose only clock is that of this process. */

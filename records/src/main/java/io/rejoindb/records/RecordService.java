@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -10,7 +11,9 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.serving.ShadowService;
 import io.rejoindb.records.serving.TaskLoop;
+import io.rejoindb.records.serving.Workers;
 import io.rejoindb.records.store.DigestStatus;
 import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.GroupState;
@@ -38,7 +41,10 @@ public final class RecordService {
   private final RequestService requests;
   private final RocksStoreFactory storeFactory;
   private final @Nullable LayoutValidator layoutValidator;
+  private final RecordOptions options;
+  private final Workers workers = new WorkerThreads();
   private volatile @Nullable RocksStateStore store;
+  private volatile @Nullable ShadowService shadow;
 
   /** Creates a service that belongs to no cluster. An empty store starts in the latest format. */
   public RecordService(
@@ -67,12 +73,13 @@ public final class RecordService {
       TaskLoop coreLoop,
       Consumer<Throwable> failureHandler) {
 
+    this.options = options;
     this.port = port;
     TaskLoop writerLoop =
         new OffloadingLoop(coreLoop, WorkerThreads.createPool("write-executor", 1));
     requests =
         new RequestService(
-            options.toServingOptions(), port, writerLoop, new WorkerThreads(), failureHandler);
+            options.toServingOptions(options.clock()), port, writerLoop, workers, failureHandler);
     layoutValidator = configuredSettings == null ? null : new LayoutValidator(configuredSettings);
     storeFactory =
         new RocksStoreFactory(
@@ -87,11 +94,6 @@ public final class RecordService {
     return storeFactory;
   }
 
-  /** Opens an empty store that has no files, for a service that has no volume. */
-  public StateStore openStoreInMemory() throws IOException {
-    return storeFactory.openInMemory();
-  }
-
   /** Starts to execute requests under {@code session}. The store must be open. */
   public void startServing(ServingSession session) {
     requests.startServing(session, requireNonNull(store, "the store is not open"));
@@ -104,6 +106,29 @@ public final class RecordService {
 
   public RequestService getRequestService() {
     return requests;
+  }
+
+  /** Creates this replica's one {@link ShadowService}, and returns its request path. */
+  public RequestService createShadow(TaskLoop loop, AgreedClock clock) {
+    ShadowService created =
+        new ShadowService(options.toServingOptions(clock), loop, workers, requests::reportFailure);
+    shadow = created;
+    return created.getRequestService();
+  }
+
+  /** Starts a new session of the shadow, if a store has opened. */
+  public void renewShadowSession() {
+    RocksStateStore current = store;
+    if (current != null) {
+      requireNonNull(shadow, "createShadow was not called").renewSession(current);
+    }
+  }
+
+  public void stopShadowSession() {
+    ShadowService current = shadow;
+    if (current != null) {
+      current.stopSession();
+    }
   }
 
   /**
@@ -185,6 +210,7 @@ public final class RecordService {
     @Override
     public void onClosing() {
       stopServing();
+      stopShadowSession();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.serving.RecordPipeline;
 import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
@@ -29,7 +30,11 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
   private volatile boolean canAcceptReplies = true;
 
   TestConnection(RecordService service) {
-    pipeline = new RecordPipeline(service.getRequestService(), loop, this);
+    this(service.getRequestService());
+  }
+
+  TestConnection(RequestService requests) {
+    pipeline = new RecordPipeline(requests, loop, this);
   }
 
   /** Executes a command, and returns its reply as {@link #format} prints it. */

@@ -23,6 +23,7 @@ final class EntryBuilder {
   private final WriteScheduler scheduler;
   private final RowFetcher fetcher;
   private final ValueStager stager;
+  private final boolean isShadow;
   private long lastEntryMillis;
 
   EntryBuilder(
@@ -30,6 +31,7 @@ final class EntryBuilder {
     this.state = state;
     this.scheduler = scheduler;
     this.window = window;
+    isShadow = context.isShadow();
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
     stager = new ValueStager(state.keyspace().getChunks());
     turns = new TurnRunner(context, state, scheduler, fetcher, stager);
@@ -60,8 +62,10 @@ final class EntryBuilder {
         keyspace.updateGroupState(groupState);
       }
       boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
-      sweeper.startSweepIfDue(time, nowNanos);
-      migrator.startStepIfDue(nowNanos);
+      if (!isShadow) {
+        sweeper.startSweepIfDue(time, nowNanos);
+        migrator.startStepIfDue(nowNanos);
+      }
       boolean hasMoreWork =
           canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
       window.proposeEntry(proposal, keyspace);

@@ -15,6 +15,11 @@ record ReadTurn(int executedCount, NextStep nextStep) {
     /** A log entry that advances the logged clock. */
     CLOCK_ENTRY,
     /** The store has closed or failed. */
-    REJECTION
+    REJECTION;
+
+    /** A shadow session cannot advance the logged clock, and does no long work. */
+    boolean isSkippedInShadow() {
+      return this == CLOCK_ENTRY || this == LONG_WORKER;
+    }
   }
 }

@@ -1,8 +1,10 @@
 package io.rejoindb.records.serving;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -31,6 +33,8 @@ public final class Request {
 
   private static final byte[][] NO_ARGUMENTS = {};
   private static final Command RELEASED_COMMAND = Command.createInternal(_ -> Reply.NULL);
+  private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
+  private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** How a request ended. */
@@ -54,6 +58,7 @@ public final class Request {
   private Command command;
   private byte[][] arguments;
   private List<LargeValue> largeValues;
+  private List<Request> queuedRequests = List.of();
   private @Nullable WatchSet watchSet;
 
   private boolean isLoopTask;
@@ -130,6 +135,7 @@ public final class Request {
                 ? Reply.NULL_ARRAY
                 : Reply.array(queued.stream().map(each -> each.run(keyspace)).toList()));
     Request request = new Request(command, NO_ARGUMENTS, slot, sizeBytes, largeValues);
+    request.queuedRequests = queued;
     request.watchSet = watchSet;
     return request;
   }
@@ -168,6 +174,23 @@ public final class Request {
   /** Returns roughly the memory that the request takes. */
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /**
+   * Returns the commands with which a client sends this request: one, or those from {@code MULTI}
+   * to {@code EXEC}. The list is empty if the request uses a watch set, which no other process has.
+   */
+  public List<byte[][]> listCommands() {
+    if (arguments.length > 0 && command.equals(CommandTable.find(arguments[0]))) {
+      return List.<byte[][]>of(arguments);
+    }
+    List<byte[][]> commands = new ArrayList<>();
+    if (watchSet == null && !queuedRequests.isEmpty()) {
+      commands.add(MULTI);
+      queuedRequests.forEach(queued -> commands.add(queued.arguments));
+      commands.add(EXEC);
+    }
+    return commands;
   }
 
   public boolean isDone() {
@@ -227,6 +250,7 @@ public final class Request {
     command = RELEASED_COMMAND;
     arguments = NO_ARGUMENTS;
     largeValues = List.of();
+    queuedRequests = List.of();
     watchSet = null;
     reservation.release();
   }

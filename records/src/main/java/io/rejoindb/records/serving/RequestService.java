@@ -47,8 +47,8 @@ public final class RequestService {
 
   /** Starts to execute requests under {@code session}. */
   public synchronized void startServing(ServingSession session, RowStore store) {
+    store.retainCache();
     stopServing();
-    store.setCacheEnabled(true);
     ApplySignal applySignal = new ApplySignal(store);
     Consumer<Throwable> onFailure =
         failure -> {
@@ -74,7 +74,7 @@ public final class RequestService {
       activeSession = null;
       ended.executor.stop();
       ended.context.applySignal().close();
-      ended.context.store().setCacheEnabled(false);
+      ended.context.store().releaseCache();
     }
   }
 

@@ -18,6 +18,13 @@ record SessionContext(
     Consumer<Throwable> failureHandler) {
 
   /**
+   * Returns whether the session's entries are discarded, so that waiting for an effect never ends.
+   */
+  boolean isShadow() {
+    return session.term().equals(ShadowService.TERM);
+  }
+
+  /**
    * Runs {@code action} on a snapshot, on a worker. Returns false if the store is closed or failed.
    */
   boolean tryReadSnapshot(Consumer<RowReader> action) {

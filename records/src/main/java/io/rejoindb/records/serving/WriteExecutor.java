@@ -138,10 +138,10 @@ final class WriteExecutor {
       }
       buildEntry(entries, time, nowNanos);
       isWaitingForEntries = scheduler.hasRequests() || entries.sweeper.isSweeping();
-      if (entries.migrator.isMigrating()) {
+      if (entries.migrator.isMigrating() && !context.isShadow()) {
         timer.expireBy(nowNanos + FormatMigrator.STEP_INTERVAL_NANOS);
       }
-      if (!entries.sweeper.isSweeping()) {
+      if (!entries.sweeper.isSweeping() && !context.isShadow()) {
         timer.expireBy(
             nowNanos + TimeUnit.MILLISECONDS.toNanos(entries.sweeper.getDelayMillis(time)));
       }

@@ -81,7 +81,10 @@ public final class MemoryRowStore implements RowStore {
   }
 
   @Override
-  public void setCacheEnabled(boolean isEnabled) {}
+  public void retainCache() {}
+
+  @Override
+  public void releaseCache() {}
 
   @Override
   public RowReader getCachedRows() {

@@ -62,6 +62,7 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   private volatile AppliedStateRow appliedRow;
   private volatile boolean isClosing;
+  private int cacheUserCount;
 
   RocksStateStore(
       Function<String, Path> pathResolver,
@@ -203,7 +204,20 @@ public final class RocksStateStore implements StateStore, RowStore {
   }
 
   @Override
-  public void setCacheEnabled(boolean isEnabled) {
+  public synchronized void retainCache() {
+    if (cacheUserCount++ == 0) {
+      resetCache(true);
+    }
+  }
+
+  @Override
+  public synchronized void releaseCache() {
+    if (--cacheUserCount == 0) {
+      resetCache(false);
+    }
+  }
+
+  private void resetCache(boolean isEnabled) {
     source.cache().reset(isEnabled);
     source.gaps().clear();
   }

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 public interface RowStore {
   LogIndex getAppliedIndex();
 
-  /** Empties the cache of hot rows, and turns it on or off. */
-  void setCacheEnabled(boolean isEnabled);
+  /** Turns the cache of hot rows on, until every call is matched by a {@link #releaseCache}. */
+  void retainCache();
+
+  void releaseCache();
 
   /**
    * Returns the present state as far as it is cached. Reads never block: they throw {@link

@@ -285,6 +285,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     writer.addExchange(exchange);
     CompletableFuture<Reply> futureReply = exchange.findFutureReply();
     if (exchange.hasRequest()) {
+      if (context.mirror().offerRequest(exchange.getRequest(), lastProgressNanos)) {
+        loop.getMetrics().addCount(FrontendCounter.REQUESTS_MIRRORED, 1);
+      }
       router.addExchange(exchange);
     } else if (futureReply != null) {
       futureReply.thenAcceptAsync(

@@ -2,7 +2,6 @@ package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,7 +17,6 @@ import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -69,11 +67,12 @@ public final class Frontend {
             authenticator,
             topology,
             replica,
-            records,
+            records.getRequestService(),
             new TopologyReplies(topology),
             new MemoryBudget(options.memoryBudgetBytes()),
             new RequestCountLimit(),
-            loops);
+            loops,
+            new RequestMirror());
     topology.addOwnLeaderListener(this::onLeaderChanged);
     replica.addSessionListener(this::onLeaderChanged);
   }
@@ -100,16 +99,10 @@ public final class Frontend {
 
   /** Starts to listen. It may be called again after a failure. */
   public ChannelFuture bind(InetSocketAddress address) {
-    return bind(
+    ChannelFuture binding =
         Channels.createServerBootstrap()
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true),
-        address);
-  }
-
-  ChannelFuture bind(ServerBootstrap bootstrap, SocketAddress address) {
-    ChannelFuture binding =
-        bootstrap
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .group(coreLoop)
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
@@ -145,12 +138,20 @@ public final class Frontend {
     return drained;
   }
 
+  public RequestMirror getMirror() {
+    return context.mirror();
+  }
+
   public FrontendMetrics getMetrics() {
     return loops.sumMetrics();
   }
 
   public int getConnectionCount() {
     return loops.getConnectionCount();
+  }
+
+  FrontendContext getContext() {
+    return context;
   }
 
   private void onLeaderChanged() {

@@ -1,7 +1,6 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.model.ClusterId;
-import io.rejoindb.records.RecordService;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.gossip.Topology;
@@ -13,12 +12,9 @@ record FrontendContext(
     Authenticator authenticator,
     Topology topology,
     LocalReplica replica,
-    RecordService records,
+    RequestService requests,
     TopologyReplies topologyReplies,
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
-    ConnectionLoops loops) {
-  RequestService requests() {
-    return records.getRequestService();
-  }
-}
+    ConnectionLoops loops,
+    RequestMirror mirror) {}

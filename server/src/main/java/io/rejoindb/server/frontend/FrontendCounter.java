@@ -7,6 +7,7 @@ public enum FrontendCounter {
   CONNECTIONS_EVICTED("Client connections closed because they kept scarce memory unused."),
   COMMANDS("Commands received."),
   HOLDS("Times that a connection held its requests until a leader was known."),
+  REQUESTS_MIRRORED("Requests of which the standby got a copy."),
   REPLIES_MOVED("Requests redirected with MOVED."),
   REPLIES_NOT_APPLIED("Requests refused with NOTAPPLIED."),
   REPLIES_UNKNOWN_OUTCOME("Writes answered with UNKNOWNOUTCOME."),

@@ -6,7 +6,6 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
-import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
@@ -34,12 +33,12 @@ import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;
-import io.rejoindb.server.warmup.LeaderWarmUp;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -66,6 +65,7 @@ final class DataMember implements Member {
   private final LeaderSpreadCache spreadCache;
   private final Gossip gossip;
   private final Frontend frontend;
+  private final StandbyWarmer warmer;
 
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
@@ -100,6 +100,7 @@ final class DataMember implements Member {
             this::findStatus,
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
+    warmer = new StandbyWarmer(node, records, frontend);
   }
 
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
@@ -161,11 +162,7 @@ final class DataMember implements Member {
     core = newCore;
     latestStorage = storage;
     newCore.start(state, log, storage, gossip, spreadCache);
-    node.getEventLoop()
-        .schedule(
-            () -> newCore.submitEvent(replica -> replica.setWarm(true)),
-            node.getConfig().getTiming().warmUpTime(),
-            TimeUnit.NANOSECONDS);
+    warmer.reportWarmth();
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);
   }
@@ -282,12 +279,6 @@ final class DataMember implements Member {
       }
       if (!Objects.equals(previous.leader(), current.leader())) {
         gossip.onLeaderChanged(current.leader());
-        // Not before the group has a leader, so that it takes no CPU time from a recovery.
-        if (current.leader() != null && node.getConfig().get(Settings.WARM_UP_LEADERS)) {
-          LeaderWarmUp.startOnce(
-              () -> node.getView(group).session() == null,
-              () -> node.callCore(group, Replica::isShortOfCpu).exceptionally(_ -> true).join());
-        }
       }
     }
 

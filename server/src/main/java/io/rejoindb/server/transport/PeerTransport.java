@@ -63,6 +63,11 @@ public final class PeerTransport implements PeerConnector {
     return channel.attr(Handshake.RESULT).get().connectionId();
   }
 
+  /** Makes an authenticated {@code channel} carry a plain stream of bytes. */
+  public static void removeFraming(Channel channel) {
+    channel.pipeline().remove(LENGTH_PREPENDER).remove(FrameDecoder.class);
+  }
+
   public TransportSecurity getSecurity() {
     return security;
   }

@@ -7,7 +7,9 @@ public enum Purpose {
   /** One transfer of a checkpoint and log. A frame may hold the largest log entry. */
   IMAGE(256 << 20),
   /** Leader hints, addresses and outside watermarks. */
-  GOSSIP(4 << 20);
+  GOSSIP(4 << 20),
+  /** A sample of a leader's requests for its standby, as RESP without frames. Since version 2. */
+  MIRROR(0);
 
   private final int maxFrameLength;
 

@@ -1,0 +1,91 @@
+package io.rejoindb.server.frontend;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.server.transport.PeerTransport;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Serves a leader's {@link RequestMirror} like a client, on an event loop and within a memory
+ * budget of its own, and discards the encoded replies. Thread-safe.
+ */
+public final class ShadowFrontend {
+  private static final long MEMORY_BUDGET_BYTES = 4 << 20;
+
+  /** Bounds the work of requests with large replies, as a slow client would. */
+  private static final long REPLY_BYTES_PER_SECOND = 16 << 20;
+
+  private static final long MAX_REPLY_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final FrontendContext context;
+
+  /** {@code shadowRequests} is the request path of a {@code ShadowService}. */
+  public ShadowFrontend(Frontend frontend, RequestService shadowRequests, EventLoop eventLoop) {
+    FrontendContext served = frontend.getContext();
+    context =
+        new FrontendContext(
+            served.options(),
+            served.clusterId(),
+            new Authenticator(PasswordHashes.NONE, false),
+            served.topology(),
+            served.replica(),
+            shadowRequests,
+            served.topologyReplies(),
+            new MemoryBudget(MEMORY_BUDGET_BYTES),
+            new RequestCountLimit(),
+            new ConnectionLoops(eventLoop, 0),
+            new RequestMirror());
+  }
+
+  /** Takes over an authenticated peer connection. It must be called on that connection's loop. */
+  public void acceptChannel(Channel channel) {
+    channel.config().setAutoRead(false);
+    channel.pipeline().addLast(new EarlyInput());
+    PeerTransport.removeFraming(channel);
+    ConnectionLoop loop = context.loops().getCoreLoop();
+    Runnable serveChannel =
+        () -> {
+          channel
+              .pipeline()
+              .addLast(new ReplySink(), new ClientConnection(context, loop, channel, 0));
+          if (channel.isOpen()) {
+            channel.pipeline().remove(EarlyInput.class);
+          }
+        };
+    channel.eventLoop().execute(() -> loop.adoptChannel(channel, serveChannel));
+  }
+
+  public FrontendMetrics getMetrics() {
+    return context.loops().sumMetrics();
+  }
+
+  private static final class ReplySink extends ChannelOutboundHandlerAdapter {
+    private long idleNanos = System.nanoTime();
+
+    @Override
+    public void write(
+        ChannelHandlerContext handlerContext, Object message, ChannelPromise promise) {
+      ByteBuf replies = (ByteBuf) message;
+      long nowNanos = System.nanoTime();
+      long delayNanos =
+          Math.max(0, idleNanos - nowNanos)
+              + TimeUnit.SECONDS.toNanos(replies.readableBytes()) / REPLY_BYTES_PER_SECOND;
+      idleNanos = nowNanos + delayNanos;
+      replies.release();
+      if (delayNanos <= MAX_REPLY_BURST_NANOS) {
+        promise.trySuccess();
+      } else {
+        handlerContext
+            .executor()
+            .schedule(() -> promise.trySuccess(), delayNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.rejoindb.server.standby;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.server.transport.PeerConnector;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes each received frame to a consumer, and closes the connection on any failure. */
+final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameHandler.class);
+
+  private final Consumer<ByteBuf> frameConsumer;
+
+  FrameHandler(Consumer<ByteBuf> frameConsumer) {
+    this.frameConsumer = frameConsumer;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    // The decoder still delivers the frames behind one that has closed the connection.
+    if (context.channel().isOpen()) {
+      frameConsumer.accept(frame);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("closing the connection to {}", PeerConnector.getRemote(context.channel()), cause);
+    }
+    // The first handler's context closes the socket at once, without waiting for TLS.
+    context.pipeline().firstContext().close();
+  }
+}

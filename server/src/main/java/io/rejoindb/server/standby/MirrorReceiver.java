@@ -1,0 +1,89 @@
+package io.rejoindb.server.standby;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.server.frontend.Frontend;
+import io.rejoindb.server.frontend.FrontendCounter;
+import io.rejoindb.server.frontend.ShadowFrontend;
+import io.rejoindb.server.node.GroupClock;
+import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.NettyTaskLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a standby's shadow session for as long as a leader mirrors to it. It has a thread of its
+ * own, so that code which runs for the first time does not delay the core.
+ */
+final class MirrorReceiver {
+  /** Ten times the invocations after which the JVM first compiles a method. */
+  private static final long WARM_COMMAND_COUNT = 2_000;
+
+  /** The writer state of a session goes stale, so it is renewed at this interval. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+
+  /** The session, and with it the row cache, outlasts the election that follows a leader's end. */
+  private static final int MAX_UNCONNECTED_RENEWAL_COUNT = 10;
+
+  private final EventLoop eventLoop = Channels.createEventLoop("shadow");
+  private final RecordService records;
+  private final ShadowFrontend shadow;
+  private final Runnable onWarm;
+  private volatile @Nullable Channel channel;
+
+  // Confined to eventLoop.
+  private boolean isRenewing;
+  private int unconnectedRenewalCount;
+
+  /** {@code onWarm} runs on any thread, and possibly more than once. */
+  MirrorReceiver(RecordService records, Frontend frontend, GroupClock clock, Runnable onWarm) {
+    this.records = records;
+    this.onWarm = onWarm;
+    RequestService requests =
+        records.createShadow(
+            new NettyTaskLoop(eventLoop),
+            () -> AgreedTime.ofMillis(clock.getCorrectedTime().toEpochMilli()));
+    shadow = new ShadowFrontend(frontend, requests, eventLoop);
+  }
+
+  /** Serves {@code accepted} instead of the previous connection. */
+  void acceptChannel(Channel accepted) {
+    closeChannel();
+    channel = accepted;
+    eventLoop.execute(() -> {
+      if (!isRenewing) {
+        renewSession();
+      }
+    });
+    shadow.acceptChannel(accepted);
+  }
+
+  void closeChannel() {
+    Channel current = channel;
+    if (current != null && current.isOpen()) {
+      current.close();
+    }
+  }
+
+  void stopThread() {
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private void renewSession() {
+    Channel current = channel;
+    unconnectedRenewalCount = current != null && current.isOpen() ? 0 : unconnectedRenewalCount + 1;
+    isRenewing = unconnectedRenewalCount <= MAX_UNCONNECTED_RENEWAL_COUNT;
+    if (!isRenewing) {
+      records.stopShadowSession();
+      return;
+    }
+    records.renewShadowSession();
+    if (shadow.getMetrics().getCount(FrontendCounter.COMMANDS) >= WARM_COMMAND_COUNT) {
+      onWarm.run();
+    }
+    eventLoop.schedule(this::renewSession, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,84 @@
+package io.rejoindb.server.standby;
+
+import io.netty.channel.Channel;
+import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.server.node.CoreView;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.transport.HandshakeException;
+import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.transport.Rejection;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection from a serving leader to its standby. Confined to the core's event loop. */
+final class StandbyDialer {
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
+  private final NodeHandle node;
+  private final Purpose purpose;
+  private final BiConsumer<StandbyHint, Channel> onConnected;
+  private @Nullable StandbyHint target;
+  private @Nullable Channel channel;
+
+  /** Counts the changes of {@link #target}, to invalidate earlier attempts. */
+  private long targetNumber;
+
+  StandbyDialer(NodeHandle node, Purpose purpose, BiConsumer<StandbyHint, Channel> onConnected) {
+    this.node = node;
+    this.purpose = purpose;
+    this.onConnected = onConnected;
+  }
+
+  void onViewChanged(CoreView view) {
+    StandbyHint standby = view.isServing() && !view.isStandby() ? view.standby() : null;
+    if (!Objects.equals(standby, target)) {
+      target = standby;
+      targetNumber++;
+      if (channel != null) {
+        channel.close();
+        channel = null;
+      }
+      connectToTarget(targetNumber);
+    }
+  }
+
+  /** Leaves it to the caller to close the present connection. */
+  void detachChannel() {
+    channel = null;
+  }
+
+  private void connectToTarget(long number) {
+    StandbyHint standby = target;
+    if (standby == null || number != targetNumber) {
+      return;
+    }
+    node.getConnector()
+        .connect(purpose, standby.name(), standby.address())
+        .whenComplete((connected, failure) -> {
+          if (failure != null) {
+            if (!isPurposeUnknown(failure)) {
+              scheduleRetry(number);
+            }
+          } else if (number != targetNumber) {
+            connected.close();
+          } else {
+            channel = connected;
+            connected.closeFuture().addListener(_ -> scheduleRetry(number));
+            onConnected.accept(standby, connected);
+          }
+        });
+  }
+
+  /** A process with version 1 of the peer protocol cannot decode the greeting. */
+  private static boolean isPurposeUnknown(Throwable failure) {
+    return failure instanceof HandshakeException rejected
+        && rejected.getRejection() == Rejection.MALFORMED_FRAME;
+  }
+
+  private void scheduleRetry(long number) {
+    node.getEventLoop()
+        .schedule(() -> connectToTarget(number), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

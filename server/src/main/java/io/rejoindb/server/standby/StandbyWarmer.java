@@ -1,0 +1,100 @@
+package io.rejoindb.server.standby;
+
+import io.netty.channel.Channel;
+import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.server.frontend.Frontend;
+import io.rejoindb.server.node.CoreView;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.server.transport.Purpose;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mirrors requests while this process leads, executes them while it is the standby, and tells the
+ * core once the process is warm. Confined to the core's event loop, except for its construction.
+ */
+public final class StandbyWarmer {
+  private final NodeHandle node;
+  private final GroupId group;
+  private final RecordService records;
+  private final Frontend frontend;
+  private final StandbyDialer dialer;
+  private @Nullable MirrorReceiver receiver;
+  private boolean isTimerStarted;
+  private volatile boolean isWarm;
+
+  public StandbyWarmer(NodeHandle node, RecordService records, Frontend frontend) {
+    this.node = node;
+    this.records = records;
+    this.frontend = frontend;
+    group = node.getGroups().getFirst();
+    dialer = new StandbyDialer(node, Purpose.MIRROR, (_, channel) -> startMirroring(channel));
+    if (node.getConfig().get(Settings.WARM_UP_LEADERS)) {
+      node.getConnector().accept(Purpose.MIRROR, this::acceptChannel);
+      node.addViewListener(this::onViewChanged);
+    } else {
+      startWarmUpTimer();
+    }
+  }
+
+  /** Tells the present core whether the process is warm. Any thread may call it. */
+  public void reportWarmth() {
+    node.callCore(
+        group,
+        replica -> {
+          replica.setWarm(isWarm);
+          return isWarm;
+        });
+  }
+
+  private void onViewChanged(CoreView view) {
+    dialer.onViewChanged(view);
+    if (view.isServing()) {
+      startWarmUpTimer();
+      if (receiver != null) {
+        receiver.closeChannel();
+      }
+    }
+  }
+
+  private void startMirroring(Channel channel) {
+    channel.pipeline().addLast(new FrameHandler(_ -> {}));
+    PeerTransport.removeFraming(channel);
+    frontend.getMirror().startMirroring(channel);
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (node.getView(group).isServing()) {
+      channel.close();
+      return;
+    }
+    if (receiver == null) {
+      MirrorReceiver created =
+          new MirrorReceiver(records, frontend, node.getGroupClock(), this::markWarm);
+      node.getEventLoop().terminationFuture().addListener(_ -> created.stopThread());
+      receiver = created;
+    }
+    receiver.acceptChannel(channel);
+    startWarmUpTimer();
+  }
+
+  /** At a low request rate, the process is as warm after this time as a leader would be. */
+  private void startWarmUpTimer() {
+    if (!isTimerStarted) {
+      isTimerStarted = true;
+      node.getEventLoop()
+          .schedule(
+              this::markWarm, node.getConfig().getTiming().warmUpTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void markWarm() {
+    if (!isWarm) {
+      isWarm = true;
+      reportWarmth();
+    }
+  }
+}
