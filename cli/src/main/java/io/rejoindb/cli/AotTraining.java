@@ -1,5 +1,6 @@
 package io.rejoindb.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -21,7 +22,10 @@ import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.lifecycle.ServerProcess;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.PortRange;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,7 +121,9 @@ final class AotTraining {
         Thread.sleep(POLL_INTERVAL);
         status = waitUntilHealthy();
       } while (generator.isAlive() && status.commitIndex().value() < RESTART_COMMIT_INDEX);
-      restartMembers(List.of(requireNonNull(status.leader())));
+      MemberName leader = requireNonNull(status.leader());
+      Thread.ofPlatform().daemon().start(new FutureTask<>(() -> writeUntilRedirected(leader)));
+      restartMembers(List.of(leader));
       if (generator.waitFor() != 0) {
         throw new IOException("bench exited with " + generator.exitValue());
       }
@@ -126,9 +132,29 @@ final class AotTraining {
     }
   }
 
+  /** Acts as a stock client, whose requests a former leader forwards. Returns the write count. */
+  private int writeUntilRedirected(MemberName leader) throws IOException, InterruptedException {
+    Address address = findAddress(leader);
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      BufferedReader replies =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      for (int writeCount = 0; ; writeCount++) {
+        socket.getOutputStream().write("INCR counter\r\n".getBytes(US_ASCII));
+        if (!String.valueOf(replies.readLine()).startsWith(":")) {
+          return writeCount;
+        }
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  private Address findAddress(MemberName name) {
+    return AddressBook.open(config, null).findAddress(name).orElseThrow();
+  }
+
   private void requestMetrics() throws IOException {
     MemberName name = LAYOUT.getAllProcesses().getFirst();
-    Address address = AddressBook.open(config, null).findAddress(name).orElseThrow();
+    Address address = findAddress(name);
     new HttpTransport(config)
         .send(
             name, address, new HttpTransport.Request(Endpoints.METRICS, null, null, STEP_TIMEOUT));

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.PipelinedWriters;
+import io.rejoindb.admin.HttpTransport;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Launcher;
@@ -70,6 +76,29 @@ class EarlierBuildTest {
     cluster.start(name);
     cluster.waitUntilHealthy();
     SampleVolumesTest.assertReplicasAgree(cluster);
+  }
+
+  @Test
+  void nothingIsMirroredOrForwardedToAnEarlierBuild() throws Exception {
+    LocalCluster cluster = startCluster(earlierLauncher, 1);
+    MemberName name = cluster.getLayout().getMemberName(GROUP, 1);
+    MemberName successor = cluster.getLayout().getMemberName(GROUP, 2);
+    cluster.getProcess(name).stop();
+    selectLauncher(Cli.getLauncher().script());
+    Address address = cluster.start(name).getAddress();
+    cluster.waitUntilHealthy();
+    LeaderMover mover = new LeaderMover(cluster.getAdmin());
+    mover.moveLeaderTo(name, new Poller(LocalCluster.TIMEOUT, _ -> {}));
+    clusters.startLoad(cluster).waitForWrites();
+    PipelinedWriters writers = new PipelinedWriters(address, clusters.connect(cluster));
+
+    mover.moveLeaderTo(successor, new Poller(LocalCluster.TIMEOUT, _ -> {}));
+
+    assertThat(writers.verify()).containsOnly("MOVED");
+    var request = new HttpTransport.Request(Endpoints.METRICS, null, null, LocalCluster.TIMEOUT);
+    assertThat(new HttpTransport(cluster.getConfig()).send(name, address, request).body())
+        .containsPattern("requests_mirrored_total.* 0\\.0")
+        .containsPattern("requests_forwarded_total.* 0\\.0");
   }
 
   private LocalCluster startCluster(Path launcher, int groupCount) throws Exception {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -98,6 +99,14 @@ public final class Command {
 
   public KeyPositions getKeyPositions() {
     return keyPositions;
+  }
+
+  /** A write without a key, such as {@code FLUSHALL}, affects every record of the group. */
+  public AccessRole getRequiredRole() {
+    if (!isWrite()) {
+      return AccessRole.READ_ONLY;
+    }
+    return getKeyPositions().first() == 0 ? AccessRole.ADMINISTRATOR : AccessRole.APPLICATION;
   }
 
   public boolean isWrite() {

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory and the snapshot that one reply holds, from its execution until it is encoded. */
 public final class ReplyResources {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
   /** A reply of up to this size is covered by the reservation of its request. */
   private static final int PREPAID_BYTES = 128;
 
@@ -15,10 +17,15 @@ public final class ReplyResources {
   private static final int STEP_BYTES = 1 << 10;
 
   private final Reservation reservation;
+  private final long maxBytes;
   private @Nullable SnapshotPin pin;
   private long heldBytes;
 
-  public ReplyResources(Reservation reservation) {
+  /**
+   * Unless {@code maxBytes} is {@link #NO_LIMIT}, a larger or streamed reply counts as a shortage.
+   */
+  public ReplyResources(Reservation reservation, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.reservation = reservation;
   }
 
@@ -50,7 +57,7 @@ public final class ReplyResources {
     long replyBytes = ReplySizes.estimateHeapBytes(reply);
     long neededBytes =
         computeReservation(pin == null ? replyBytes : Math.max(replyBytes, heldBytes));
-    if (!reservation.tryResize(neededBytes)) {
+    if (!tryResize(neededBytes)) {
       throw new MemoryShortageException(neededBytes);
     }
   }
@@ -65,6 +72,9 @@ public final class ReplyResources {
   }
 
   SnapshotPin getOrCreatePin() {
+    if (maxBytes != NO_LIMIT) {
+      throw new MemoryShortageException(maxBytes);
+    }
     if (pin == null) {
       pin = new SnapshotPin();
     }
@@ -74,7 +84,7 @@ public final class ReplyResources {
   /** Reserves room for {@code bytes} more, if the budget has it. */
   boolean tryReserve(long bytes) {
     long neededBytes = computeReservation(heldBytes + bytes);
-    return neededBytes <= reservation.getBytes() || reservation.tryResize(neededBytes);
+    return neededBytes <= reservation.getBytes() || tryResize(neededBytes);
   }
 
   void holdBytes(long bytes) {
@@ -83,6 +93,10 @@ public final class ReplyResources {
       throw new MemoryShortageException(computeReservation(heldBytes + bytes));
     }
     heldBytes += bytes;
+  }
+
+  private boolean tryResize(long bytes) {
+    return bytes <= maxBytes && reservation.tryResize(bytes);
   }
 
   private static long computeReservation(long bytes) {

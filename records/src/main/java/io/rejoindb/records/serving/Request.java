@@ -13,6 +13,7 @@ import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -372,6 +373,20 @@ public final class Request {
    */
   public void completeWithError(Reply error) {
     refuseExecution(error);
+    complete(Outcome.REPLIED);
+  }
+
+  /** Reserves {@code byteCount} for a reply that another process computes. */
+  boolean tryReserveReply(long byteCount) {
+    return requireNonNull(resources).getReservation().tryResize(byteCount);
+  }
+
+  /** Ends the request's flight with the reply of another process. */
+  void completeWithReply(Reply remoteReply) {
+    reply = remoteReply;
+    requireNonNull(resources)
+        .getReservation()
+        .forceResize(ReplySizes.estimateHeapBytes(remoteReply));
     complete(Outcome.REPLIED);
   }
 

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes one connection's requests for this replica's group. It executes them while this process
- * leads, redirects them when another leader serves, and holds them in between.
+ * leads, forwards or redirects them when another leader serves, and holds them in between.
  *
  * <p>A request that the record service gives back was not applied, and is held again. Requests
  * never change order. A router belongs to one event loop; a connection that moves gets a new one.
@@ -30,6 +31,10 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
     /** Answers with {@code reply}, whatever becomes of the request. */
     void setReply(Reply reply);
+
+    default RespVersion getVersion() {
+      return RespVersion.RESP2;
+    }
   }
 
   /** What a router needs from its connection. */
@@ -38,6 +43,14 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
      * Returns whether a deferred request now has its memory. If not, progress follows when it may.
      */
     boolean reserveReplyMemory(E exchange);
+
+    /**
+     * Returns the result of {@link Forwarder#findStream}, if the connection's requests may be
+     * forwarded.
+     */
+    default @Nullable ForwardingStream findForwardingStream() {
+      return null;
+    }
   }
 
   private final RequestService service;
@@ -52,6 +65,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private final ArrayDeque<E> rejected = new ArrayDeque<>(0);
   private final ArrayDeque<E> submitted = new ArrayDeque<>(4);
   private final ArrayDeque<E> held = new ArrayDeque<>(0);
+
+  /** Is set while the submitted requests are forwarded ones. */
+  private @Nullable ForwardingStream activeStream;
 
   private @Nullable IntFunction<Reply> refusal;
   private TaskLoop.@Nullable ScheduledTask holdTimer;
@@ -104,11 +120,19 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       submitHeldRequests();
       return;
     }
+    if (forwardHeldRequests()) {
+      cancelHoldTimer();
+      return;
+    }
     // Requests in flight may yet come back. They go first, and so do their redirections.
     if (refusal == null && submitted.isEmpty()) {
       refusal = findRefusal();
     }
     if (refusal != null) {
+      ForwardingStream stream = connection.findForwardingStream();
+      if (stream != null) {
+        stream.end();
+      }
       refuseAll(held, refusal);
       cancelHoldTimer();
     } else {
@@ -131,6 +155,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   public boolean hasHeldRequests() {
     return !held.isEmpty();
+  }
+
+  /** Returns whether another process may yet execute a request, even after {@link #close}. */
+  public boolean hasForwardedRequests() {
+    return activeStream != null;
   }
 
   /** Returns whether no request is unfinished and no callback is due. */
@@ -170,6 +199,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   private boolean canSubmit() {
     return refusal == null
+        && activeStream == null
         && rejected.isEmpty()
         && !isSubmissionPaused
         && sessionCheck.hasPassed()
@@ -190,6 +220,26 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     }
   }
 
+  /** Returns whether no request is held any more. */
+  private boolean forwardHeldRequests() {
+    ForwardingStream stream =
+        submitted.isEmpty() ? connection.findForwardingStream() : activeStream;
+    if (stream == null || refusal != null || sessionCheck.findError() != null) {
+      return false;
+    }
+    for (E next; (next = held.peek()) != null; held.remove()) {
+      if (next.getRequest().refuseIfBehindRefusal()) {
+        continue;
+      }
+      if (!stream.tryForward(next, loop, this)) {
+        return false;
+      }
+      activeStream = stream;
+      submitted.add(next);
+    }
+    return true;
+  }
+
   private void submit(E exchange) {
     if (submitted.isEmpty()) {
       sequence.endDeferral();
@@ -206,6 +256,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       } else if (held.isEmpty() && rejected.isEmpty()) {
         cancelHoldTimer();
       }
+    }
+    if (submitted.isEmpty()) {
+      activeStream = null;
     }
     if (submitted.isEmpty() && !rejected.isEmpty()) {
       boolean isDeferral = rejected.getLast().getRequest().getOutcome() == Request.Outcome.DEFERRED;

@@ -15,6 +15,7 @@ public final class RequestSequence {
       Reply.error("NOTAPPLIED an earlier write of this pipeline was not confirmed");
 
   private final MemoryAccount replyAccount;
+  private final long maxReplyBytes;
   private long lastNumber;
   private volatile boolean hasIndependentWrites;
   private volatile Reply laterWriteError = EARLIER_WRITE_ERROR;
@@ -26,7 +27,17 @@ public final class RequestSequence {
 
   /** The replies of the requests are reserved from {@code replyAccount}. */
   public RequestSequence(MemoryAccount replyAccount) {
+    this(replyAccount, ReplyResources.NO_LIMIT);
+  }
+
+  /** Defers a request whose reply exceeds {@code maxReplyBytes}. */
+  RequestSequence(MemoryAccount replyAccount, long maxReplyBytes) {
     this.replyAccount = replyAccount;
+    this.maxReplyBytes = maxReplyBytes;
+  }
+
+  public boolean hasIndependentWrites() {
+    return hasIndependentWrites;
   }
 
   /** Sets whether the client has declared that a refused write need not stop the later ones. */
@@ -36,7 +47,8 @@ public final class RequestSequence {
 
   /** Appends {@code request}, once, before it is first submitted. Returns its number. */
   public long addRequest(Request request) {
-    request.attach(this, ++lastNumber, new ReplyResources(replyAccount.createReservation()));
+    request.attach(
+        this, ++lastNumber, new ReplyResources(replyAccount.createReservation(), maxReplyBytes));
     return lastNumber;
   }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code RJ.SESSION} has asked one connection to check before it executes requests. */
 public final class SessionCheck {
+  private @Nullable ClientWatermark givenWatermark;
   private @Nullable ClientWatermark unverifiedWatermark;
   private @Nullable Reply error;
 
@@ -15,6 +16,7 @@ public final class SessionCheck {
    * Starts over, with a {@code watermark} to verify or an {@code mismatchError}, or with neither.
    */
   public void resetCheck(@Nullable ClientWatermark watermark, @Nullable Reply mismatchError) {
+    givenWatermark = watermark;
     unverifiedWatermark = watermark;
     error = mismatchError;
   }
@@ -22,6 +24,11 @@ public final class SessionCheck {
   /** Returns the answer to every data command once the check has failed, and otherwise null. */
   public @Nullable Reply findError() {
     return error;
+  }
+
+  /** Returns the client's watermark, whether or not it has been verified. */
+  public @Nullable ClientWatermark findWatermark() {
+    return givenWatermark;
   }
 
   boolean hasPassed() {
@@ -43,7 +50,8 @@ public final class SessionCheck {
   /** Decides the check of {@code watermark}, unless the client has replaced it. */
   void verifyWatermark(ClientWatermark watermark, History history, LogIndex confirmedIndex) {
     if (watermark.equals(unverifiedWatermark)) {
-      resetCheck(null, watermark.findRollbackError(history, confirmedIndex));
+      unverifiedWatermark = null;
+      error = watermark.findRollbackError(history, confirmedIndex);
     }
   }
 }

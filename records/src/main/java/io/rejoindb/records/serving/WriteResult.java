@@ -20,6 +20,10 @@ enum WriteResult {
   private static final Reply UNKNOWN_READ_ERROR =
       Reply.error("NOTAPPLIED leadership was lost before the read was confirmed");
 
+  static boolean isUnknownOutcome(Reply reply) {
+    return reply instanceof Reply.SimpleError error && error.code().equals("UNKNOWNOUTCOME");
+  }
+
   /** Gives {@code requests} this result. Must run on their connection's thread. */
   void completeRequests(List<Request> requests) {
     for (Request request : requests) {

@@ -6,8 +6,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.rejoindb.records.serving.ForwardedRequest;
+import io.rejoindb.records.serving.ForwardingStream;
 import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * as the limits allow, and stops reading from the socket while received requests have to wait.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter
-    implements RequestRouter.Connection<Exchange> {
+    implements RequestRouter.Connection<Exchange>, ForwardingStream.Client {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MOVE_TIMEOUT_MILLIS = 100;
   private static final int MAX_BATCH_COMMAND_COUNT = 64;
@@ -145,6 +148,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         && exchange.getRequest().reserveReplyMemory(this::onMemoryAvailable);
   }
 
+  @Override
+  public @Nullable ForwardingStream findForwardingStream() {
+    return client.followsStandby ? null : context.handover().findStream(this);
+  }
+
+  @Override
+  public ForwardedRequest.@Nullable ClientAttributes findAttributes() {
+    return client.role == null
+        ? null
+        : new ForwardedRequest.ClientAttributes(
+            client.role,
+            client.sessionCheck.findWatermark(),
+            client.sequence.hasIndependentWrites());
+  }
+
+  @Override
+  public void abort() {
+    Channels.closeAtOnce(channel);
+  }
+
   void onLeaderChanged() {
     if (router.hasHeldRequests()) {
       advance();
@@ -169,6 +192,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** Answers the unfinished requests with errors, and closes the connection. */
   void closeWithErrors() {
+    if (router.hasForwardedRequests()) {
+      abort();
+      return;
+    }
     router.close();
     client.sequence.endRefusal();
     writer.encodeReadyReplies(loop.getMetrics());
@@ -181,7 +208,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     return new RequestRouter<>(
         context.requests(),
         new NettyTaskLoop(loop.getEventLoop()),
-        new TopologyLocator(context, loop.getMetrics()),
+        new StandbyLocator(
+            new TopologyLocator(context, loop.getMetrics()),
+            client,
+            loop.getEventLoop(),
+            () -> loop.executeIfPresent(this, this::onLeaderChanged)),
         client.sequence,
         client.sessionCheck,
         this);

@@ -25,6 +25,9 @@ final class ClientState {
   String libraryName = "";
   String libraryVersion = "";
 
+  /** Whether the client has sent {@code RJ.STANDBY}, and so keeps a connection to the standby. */
+  boolean followsStandby;
+
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
 
@@ -45,6 +48,7 @@ final class ClientState {
     version = RespVersion.RESP2;
     role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
     name = "";
+    followsStandby = false;
     sessionCheck.resetCheck(null, null);
   }
 }

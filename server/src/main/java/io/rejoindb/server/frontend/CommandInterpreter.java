@@ -161,21 +161,11 @@ final class CommandInterpreter {
     if (role == null) {
       return NO_AUTH;
     }
-    return role.includes(getRequiredRole(command))
+    return role.includes(command.getRequiredRole())
         ? null
         : Reply.error(
             "NOPERM User %s has no permissions to run the '%s' command"
                 .formatted(role.getUserName(), command.getName()));
-  }
-
-  /** A write without a key, such as {@code FLUSHALL}, affects every record of the group. */
-  private static AccessRole getRequiredRole(Command command) {
-    if (!command.isWrite()) {
-      return AccessRole.READ_ONLY;
-    }
-    return command.getKeyPositions().first() == 0
-        ? AccessRole.ADMINISTRATOR
-        : AccessRole.APPLICATION;
   }
 
   private @Nullable Reply findRoutingError(int slot) {

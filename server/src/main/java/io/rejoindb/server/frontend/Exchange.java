@@ -151,7 +151,8 @@ final class Exchange implements RequestRouter.Exchange {
     return request != null && request.hasStreamedReply();
   }
 
-  RespVersion getVersion() {
+  @Override
+  public RespVersion getVersion() {
     return version;
   }
 

@@ -13,9 +13,12 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.serving.Forwarder;
+import io.rejoindb.records.serving.ForwardingReceiver;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +49,6 @@ public final class Frontend {
   private long stallCheckCount;
 
   private volatile boolean isServing;
-  private volatile long servingEndNanos = System.nanoTime() - DRAIN_IDLE_NANOS;
 
   Frontend(
       FrontendOptions options,
@@ -72,7 +74,8 @@ public final class Frontend {
             new MemoryBudget(options.memoryBudgetBytes()),
             new RequestCountLimit(),
             loops,
-            new RequestMirror());
+            new RequestMirror(),
+            new HandoverState());
     topology.addOwnLeaderListener(this::onLeaderChanged);
     replica.addSessionListener(this::onLeaderChanged);
   }
@@ -142,6 +145,26 @@ public final class Frontend {
     return context.mirror();
   }
 
+  /** Lets connections use {@code forwarder} instead of the previous one. */
+  public void setForwarder(Forwarder forwarder) {
+    context.handover().setForwarder(forwarder);
+  }
+
+  /** Creates a receiver on the core's event loop, within the memory budget of the clients. */
+  public ForwardingReceiver createForwardingReceiver(ForwardingReceiver.Link link) {
+    return new ForwardingReceiver(
+        context.requests(),
+        new NettyTaskLoop(coreLoop),
+        new TopologyLocator(context, loops.getCoreLoop().getMetrics()),
+        context.memoryBudget(),
+        link);
+  }
+
+  /** Must be called on the core's event loop. */
+  public void countForwardedRequest() {
+    loops.getCoreLoop().getMetrics().addCount(FrontendCounter.REQUESTS_FORWARDED, 1);
+  }
+
   public FrontendMetrics getMetrics() {
     return loops.sumMetrics();
   }
@@ -156,7 +179,7 @@ public final class Frontend {
 
   private void onLeaderChanged() {
     if (isServing) {
-      servingEndNanos = System.nanoTime();
+      context.handover().recordServingEnd();
     }
     isServing = context.replica().findSession() != null;
     loops.executeForEach(ClientConnection::onLeaderChanged);
@@ -205,7 +228,7 @@ public final class Frontend {
 
   private void continueDrain(long deadlineNanos, CompletableFuture<Boolean> drained) {
     boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
-    boolean mayGetRedirections = System.nanoTime() - servingEndNanos < DRAIN_IDLE_NANOS;
+    boolean mayGetRedirections = context.handover().getNanosSinceServing() < DRAIN_IDLE_NANOS;
     boolean isDrained = loops.getConnectionCount() == 0 && (isOverdue || !mayGetRedirections);
     if (listener != null && (isOverdue || isDrained)) {
       listener.close();

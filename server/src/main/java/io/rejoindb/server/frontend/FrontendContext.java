@@ -17,4 +17,5 @@ record FrontendContext(
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
     ConnectionLoops loops,
-    RequestMirror mirror) {}
+    RequestMirror mirror,
+    HandoverState handover) {}

@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ public interface LocalReplica {
   /** Returns the group's wall-clock time, as far as this process knows it. */
   default Instant getTime() {
     return Instant.now();
+  }
+
+  /** Returns the successor that the leader has named, or null. */
+  default @Nullable StandbyHint findStandby() {
+    return null;
   }
 
   /** Returns why this process may know no leader, for an error message. */

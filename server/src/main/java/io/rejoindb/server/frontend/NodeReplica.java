@@ -4,6 +4,7 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import java.time.Instant;
@@ -35,6 +36,11 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   public boolean isLayoutValidated() {
     CoreView view = node.getView(group);
     return view.membership() != null || view.leader() != null;
+  }
+
+  @Override
+  public @Nullable StandbyHint findStandby() {
+    return node.getView(group).standby();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.rejoindb.records.reply.ReplyEncoder;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.transport.Channels;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 
@@ -135,10 +136,9 @@ final class ReplyWriter {
   }
 
   private void finishStreamedSlice(ByteBuf chunk, boolean isEncoded) {
-    if (!isEncoded && channel.isOpen()) {
+    if (!isEncoded) {
       // RESP has no way to fail a reply that has begun.
-      // The first handler's context closes the socket at once, without waiting for TLS.
-      channel.pipeline().firstContext().close();
+      Channels.closeAtOnce(channel);
     }
     output.addChunk(chunk);
     isSliceRunning = false;

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.frontend.LocalCommand.Kind;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** {@code RJ.SESSION} and {@code RJ.WATERMARK}, with which a client checks whom it talks to. */
+/** The commands with which a client checks whom it talks to, and learns who leads next. */
 final class SessionCommands {
   private static final String SESSION = "rj.session";
 
@@ -21,6 +22,8 @@ final class SessionCommands {
   static List<LocalCommand> createCommands() {
     return List.of(
         LocalCommand.create(SESSION, -2, Kind.NO_TRANSACTION, SessionCommands::executeSession),
+        LocalCommand.create(
+            "rj.standby", 1, Kind.NO_TRANSACTION, (client, _) -> executeStandby(client)),
         new LocalCommand(
             "rj.watermark",
             1,
@@ -60,6 +63,15 @@ final class SessionCommands {
         new HistoryId(UUID.fromString(arguments.getKeyword(3))),
         Integer.parseInt(arguments.getKeyword(4)),
         new LogIndex(Long.parseLong(arguments.getKeyword(5))));
+  }
+
+  private static Reply executeStandby(ClientState client) {
+    client.followsStandby = true;
+    LocalReplica replica = client.context.replica();
+    StandbyHint standby = replica.findStandby();
+    return standby == null || standby.isSelf() || replica.findSession() == null
+        ? Reply.NULL
+        : Reply.bulk(standby.address().host() + ":" + standby.address().port());
   }
 
   private static Exchange executeWatermark(FrontendContext context) {

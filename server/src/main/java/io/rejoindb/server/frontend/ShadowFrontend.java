@@ -41,7 +41,9 @@ public final class ShadowFrontend {
             new MemoryBudget(MEMORY_BUDGET_BYTES),
             new RequestCountLimit(),
             new ConnectionLoops(eventLoop, 0),
-            new RequestMirror());
+            // These two are never connected, so a mirrored request cannot leave the process.
+            new RequestMirror(),
+            new HandoverState());
   }
 
   /** Takes over an authenticated peer connection. It must be called on that connection's loop. */

@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.records.serving.LeaderLocator;
 import io.rejoindb.records.serving.Request;
@@ -18,8 +19,13 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
     if (leader == null || leader.address().equals(topology.getSelf().address())) {
       return null;
     }
+    return createRedirection(leader.address());
+  }
+
+  IntFunction<Reply> createRedirection(Address address) {
+    Topology topology = context.topology();
     int firstSlot = topology.getLayout().getSlotRange(topology.getOwnGroup()).first();
-    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? firstSlot : slot, leader.address());
+    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? firstSlot : slot, address);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
@@ -33,6 +34,7 @@ import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.Purpose;
@@ -66,6 +68,7 @@ final class DataMember implements Member {
   private final Gossip gossip;
   private final Frontend frontend;
   private final StandbyWarmer warmer;
+  private final ForwardingLinks forwardingLinks;
 
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
@@ -101,6 +104,7 @@ final class DataMember implements Member {
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     warmer = new StandbyWarmer(node, records, frontend);
+    forwardingLinks = new ForwardingLinks(node, topology, frontend);
   }
 
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
@@ -150,7 +154,9 @@ final class DataMember implements Member {
     DurableState state = volume.getState();
     LogSummary log = volume.getLogSummary();
     node.logEvent(LifecycleEvent.GENERATION_OPENED, describeVolume(state, log));
-    Core newCore = node.getCoreHost().createCore(group, MemberKind.DATA, new Observer());
+    Core newCore =
+        node.getCoreHost()
+            .createCore(group, MemberKind.DATA, new Observer(state.generations().getLast()));
     ThreadedReplicaStorage storage =
         new ThreadedReplicaStorage(
             volume,
@@ -267,6 +273,12 @@ final class DataMember implements Member {
   }
 
   private final class Observer implements CoreObserver {
+    private final GenerationId generation;
+
+    Observer(GenerationId generation) {
+      this.generation = generation;
+    }
+
     @Override
     public void onViewChanged(CoreView previous, CoreView current) {
       ServingSession session = current.session();
@@ -277,6 +289,7 @@ final class DataMember implements Member {
           records.startServing(session);
         }
       }
+      forwardingLinks.onViewChanged(current, generation);
       if (!Objects.equals(previous.leader(), current.leader())) {
         gossip.onLeaderChanged(current.leader());
       }

@@ -3,6 +3,7 @@ package io.rejoindb.server.standby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.PeerConnector;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -32,7 +33,6 @@ final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     if (!(cause instanceof IOException)) {
       LOG.warn("closing the connection to {}", PeerConnector.getRemote(context.channel()), cause);
     }
-    // The first handler's context closes the socket at once, without waiting for TLS.
-    context.pipeline().firstContext().close();
+    Channels.closeAtOnce(context.channel());
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.server.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -28,6 +29,15 @@ public final class Channels {
   /** Does the one-time work of the first channel ahead of it. */
   public static void initializeChannelClasses() {
     new EpollServerSocketChannel().unsafe().closeForcibly();
+  }
+
+  /**
+   * Closes the socket of {@code channel} without waiting for TLS. It must be called on its loop.
+   */
+  public static void closeAtOnce(Channel channel) {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
   }
 
   public static Bootstrap createClientBootstrap(EventLoop eventLoop) {

@@ -9,7 +9,9 @@ public enum Purpose {
   /** Leader hints, addresses and outside watermarks. */
   GOSSIP(4 << 20),
   /** A sample of a leader's requests for its standby, as RESP without frames. Since version 2. */
-  MIRROR(0);
+  MIRROR(0),
+  /** The requests that a former leader forwards, and their replies. Since version 2. */
+  FORWARDING(256 << 10);
 
   private final int maxFrameLength;
 

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.serving.ServingPort;
@@ -37,6 +38,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   final RecordService records;
+  volatile StandbyHint standby;
 
   private final LocalDisk disk;
   private final StateStore store;
@@ -145,6 +147,11 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
         commitPosition.index().equals(LogIndex.ZERO)
             ? Optional.empty()
             : Optional.of(new Watermark(HISTORY.id(), 0, commitPosition)));
+  }
+
+  @Override
+  public StandbyHint findStandby() {
+    return standby;
   }
 
   @Override

@@ -1,0 +1,88 @@
+package io.rejoindb.server.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.serving.ClientWatermark;
+import io.rejoindb.records.serving.ForwardedReply;
+import io.rejoindb.records.serving.ForwardedRequest;
+import io.rejoindb.resp.ReplyDecoder;
+import io.rejoindb.resp.RequestDecoder;
+import io.rejoindb.resp.RequestLimits;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
+import io.rejoindb.server.transport.WireFields;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The frames of a forwarding connection. Decoders throw an unchecked exception on malformed input.
+ */
+final class ForwardingCodec {
+  private ForwardingCodec() {}
+
+  static ByteBuf encodeRequest(ForwardedRequest request, ByteBuf output) {
+    WireFields.writeUuid(output, request.generation().value());
+    output.writeLong(request.term().value()).writeInt(request.streamId());
+    ClientWatermark watermark = request.client().watermark();
+    output.writeByte(request.client().role().ordinal()).writeBoolean(watermark != null);
+    if (watermark != null) {
+      WireFields.writeUuid(output, watermark.historyId().value());
+      output.writeInt(watermark.epoch()).writeLong(watermark.index().value());
+    }
+    output.writeBoolean(request.client().hasIndependentWrites());
+    output.writeByte(request.version().ordinal()).writeShort(request.slot());
+    request.commands().forEach(arguments -> RespEncoder.writeRequest(output, arguments));
+    return output;
+  }
+
+  static ForwardedRequest decodeRequest(ByteBuf input) {
+    return new ForwardedRequest(
+        new GenerationId(WireFields.readUuid(input)),
+        new Term(input.readLong()),
+        input.readInt(),
+        new ForwardedRequest.ClientAttributes(
+            WireFields.readEnum(input, AccessRole.values()),
+            input.readBoolean() ? readWatermark(input) : null,
+            input.readBoolean()),
+        WireFields.readEnum(input, RespVersion.values()),
+        input.readShort(),
+        readCommands(input));
+  }
+
+  static ByteBuf encodeReply(ForwardedReply reply, ByteBuf output) {
+    output.writeInt(reply.streamId()).writeByte(reply.version().ordinal());
+    if (reply.reply() != null) {
+      reply.reply().encode(output, reply.version());
+    }
+    return output;
+  }
+
+  static ForwardedReply decodeReply(ByteBuf input) {
+    return new ForwardedReply(
+        input.readInt(),
+        WireFields.readEnum(input, RespVersion.values()),
+        input.isReadable()
+            ? requireNonNull(new ReplyDecoder().decode(input), "the frame ends within a reply")
+            : null);
+  }
+
+  private static ClientWatermark readWatermark(ByteBuf input) {
+    return new ClientWatermark(
+        new HistoryId(WireFields.readUuid(input)), input.readInt(), new LogIndex(input.readLong()));
+  }
+
+  private static List<byte[][]> readCommands(ByteBuf input) {
+    RequestDecoder decoder = new RequestDecoder(RequestLimits.DEFAULT, _ -> true);
+    List<byte[][]> commands = new ArrayList<>(1);
+    do {
+      commands.add(requireNonNull(decoder.decode(input), "the frame ends within a command"));
+    } while (input.isReadable());
+    return commands;
+  }
+}

@@ -1,0 +1,155 @@
+package io.rejoindb.server.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.serving.ForwardedReply;
+import io.rejoindb.records.serving.ForwardedRequest;
+import io.rejoindb.records.serving.Forwarder;
+import io.rejoindb.records.serving.ForwardingReceiver;
+import io.rejoindb.server.frontend.Frontend;
+import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.server.node.CoreView;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.NettyTaskLoop;
+import io.rejoindb.server.transport.PeerConnector;
+import io.rejoindb.server.transport.Purpose;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hosts a {@link Forwarder} after each serving session, over a connection that was opened during
+ * it, and a {@link ForwardingReceiver} for each such connection of another process. Confined to the
+ * core's event loop, except for its construction.
+ */
+public final class ForwardingLinks {
+  private final NodeHandle node;
+  private final Frontend frontend;
+  private final StandbyDialer dialer;
+  private final List<Forwarder> forwarders = new ArrayList<>();
+  private final Set<ForwardingReceiver> receivers = new LinkedHashSet<>();
+
+  /** The latest connection to the standby, until a forwarder takes it. */
+  private @Nullable OutboundLink unusedLink;
+
+  public ForwardingLinks(NodeHandle node, Topology topology, Frontend frontend) {
+    this.node = node;
+    this.frontend = frontend;
+    dialer =
+        new StandbyDialer(
+            node,
+            Purpose.FORWARDING,
+            (standby, channel) -> unusedLink = new OutboundLink(standby, channel));
+    Runnable notifyReceivers = () -> receivers.forEach(ForwardingReceiver::onLeaderChanged);
+    node.addViewListener(_ -> notifyReceivers.run());
+    topology.addOwnLeaderListener(notifyReceivers);
+    node.getConnector().accept(Purpose.FORWARDING, this::acceptChannel);
+  }
+
+  /** Must be called before clients are redirected to a new leader in {@code view}. */
+  public void onViewChanged(CoreView view, GenerationId generation) {
+    if (!view.isServing() && unusedLink != null) {
+      dialer.detachChannel();
+      unusedLink.startForwarder(generation);
+      unusedLink = null;
+    }
+    dialer.onViewChanged(view);
+    forwarders.removeIf(Forwarder::isFinished);
+    forwarders.forEach(
+        forwarder -> forwarder.onViewChanged(view.isServing(), view.leader(), view.membership()));
+  }
+
+  private void acceptChannel(Channel channel) {
+    ForwardingReceiver receiver = frontend.createForwardingReceiver(new InboundLink(node, channel));
+    receivers.add(receiver);
+    channel
+        .pipeline()
+        .addLast(
+            new FrameHandler(frame -> receiver.onRequest(ForwardingCodec.decodeRequest(frame))));
+    runAfterClose(
+        channel,
+        () -> {
+          receivers.remove(receiver);
+          receiver.close();
+        });
+  }
+
+  /** A channel can close within a call to write, whose caller must not be called back there. */
+  private static void runAfterClose(Channel channel, Runnable action) {
+    channel.closeFuture().addListener(_ -> channel.eventLoop().execute(action));
+  }
+
+  private final class OutboundLink implements Forwarder.Link {
+    private final StandbyHint standby;
+    private final Channel channel;
+    private @Nullable Forwarder forwarder;
+
+    OutboundLink(StandbyHint standby, Channel channel) {
+      this.standby = standby;
+      this.channel = channel;
+      // The kernel must not deliver requests that the forwarder has given up.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.pipeline().addLast(new FrameHandler(this::handleFrame));
+    }
+
+    void startForwarder(GenerationId generation) {
+      Forwarder started =
+          new Forwarder(
+              node.getName(), generation, standby, new NettyTaskLoop(node.getEventLoop()), this);
+      forwarder = started;
+      forwarders.add(started);
+      if (!channel.isOpen()) {
+        started.onLinkClosed();
+      }
+      runAfterClose(channel, started::onLinkClosed);
+      frontend.setForwarder(started);
+    }
+
+    @Override
+    public void sendRequest(ForwardedRequest request) {
+      channel
+          .writeAndFlush(ForwardingCodec.encodeRequest(request, channel.alloc().ioBuffer()))
+          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    }
+
+    @Override
+    public void close() {
+      Channels.closeAtOnce(channel);
+    }
+
+    private void handleFrame(ByteBuf frame) {
+      ForwardedReply reply = ForwardingCodec.decodeReply(frame);
+      requireNonNull(forwarder, "a reply arrived before any request").onReply(reply);
+      if (reply.reply() != null) {
+        frontend.countForwardedRequest();
+      }
+    }
+  }
+
+  private record InboundLink(NodeHandle node, Channel channel) implements ForwardingReceiver.Link {
+    @Override
+    public boolean isVoter(GenerationId generation) {
+      Membership membership = node.getView(node.getGroups().getFirst()).membership();
+      return membership != null
+          && membership.isVoter(PeerConnector.getRemote(channel).name(), generation);
+    }
+
+    @Override
+    public void sendReply(ForwardedReply reply, Runnable onSent) {
+      channel
+          .writeAndFlush(ForwardingCodec.encodeReply(reply, channel.alloc().ioBuffer()))
+          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
+          .addListener(_ -> onSent.run());
+    }
+  }
+}
