@@ -24,6 +24,7 @@ final class EntryBuilder {
   private final RowFetcher fetcher;
   private final ValueStager stager;
   private final boolean isShadow;
+  private final ExecutionListener listener;
   private long lastEntryMillis;
 
   EntryBuilder(
@@ -32,6 +33,7 @@ final class EntryBuilder {
     this.scheduler = scheduler;
     this.window = window;
     isShadow = context.isShadow();
+    listener = context.port();
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
     stager = new ValueStager(state.keyspace().getChunks());
     turns = new TurnRunner(context, state, scheduler, fetcher, stager);
@@ -62,6 +64,7 @@ final class EntryBuilder {
         keyspace.updateGroupState(groupState);
       }
       boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
+      listener.onEntryStarted(keyspace.getLoggedClockMillis());
       if (!isShadow) {
         sweeper.startSweepIfDue(time, nowNanos);
         migrator.startStepIfDue(nowNanos);

@@ -114,6 +114,14 @@ final class LongWriteRunner {
     return true;
   }
 
+  /**
+   * Returns whether the finished first request of {@code queue} ran in a fork that was not merged.
+   */
+  boolean hasOnlyReadSnapshot(WriteQueue queue) {
+    LongWrite write = admittedWrites.isEmpty() ? null : admittedWrites.get(queue);
+    return write != null && write.fork != null && !write.isAborted() && !write.fork.needsMerge();
+  }
+
   /** Forgets the first request of {@code queue}, which must not be on a worker. */
   void removeRequest(WriteQueue queue) {
     if (admittedWrites.isEmpty()) {

@@ -59,8 +59,8 @@ public final class Request {
   private Command command;
   private byte[][] arguments;
   private List<LargeValue> largeValues;
-  private List<Request> queuedRequests = List.of();
   private @Nullable WatchSet watchSet;
+  private List<Request> queuedRequests = List.of();
 
   private boolean isLoopTask;
 
@@ -332,6 +332,18 @@ public final class Request {
       discardReply();
       missingReplyBytes = shortage.getRetryBytes();
       owner.markDeferred(number);
+    }
+  }
+
+  /** Tells {@code listener} of the last {@link #execute}, if that has run a client's write. */
+  void reportExecution(ExecutionListener listener, boolean isSnapshotRead) {
+    byte[][] firstCommand =
+        queuedRequests.isEmpty() ? arguments : queuedRequests.getFirst().arguments;
+    if (isWrite
+        && firstCommand.length > 0
+        && reply != null
+        && !RequestSequence.isNotApplied(reply)) {
+      listener.onWriteExecuted(firstCommand, reply, isSnapshotRead);
     }
   }
 

@@ -20,6 +20,7 @@ final class TurnRunner {
   private final RowFetcher fetcher;
   private final ValueStager stager;
   private final LongWriteRunner longWrites;
+  private final ExecutionListener listener;
   private final long maxLoopWorkBytes;
 
   private enum Step {
@@ -41,6 +42,7 @@ final class TurnRunner {
     this.fetcher = fetcher;
     this.stager = stager;
     longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler);
+    listener = context.port();
     maxLoopWorkBytes = context.options().maxLoopWorkBytes();
   }
 
@@ -55,6 +57,7 @@ final class TurnRunner {
               ? Step.SUSPENDED
               : attemptRequest(queue, proposal);
       if (step == Step.EXECUTED) {
+        queue.getFirstRequest().reportExecution(listener, longWrites.hasOnlyReadSnapshot(queue));
         longWrites.removeRequest(queue);
         proposal.addRequest(queue, queue.removeExecutedRequest(nowNanos));
       }

@@ -106,7 +106,7 @@ public final class EntryPayload {
     return payload[1];
   }
 
-  static GroupFormat readHighestFormat(List<LogEntry> entries) {
+  public static GroupFormat readHighestFormat(List<LogEntry> entries) {
     int number = GroupFormat.INITIAL.number();
     for (LogEntry entry : entries) {
       if (entry instanceof DataEntry data && data.payload().length > 0) {

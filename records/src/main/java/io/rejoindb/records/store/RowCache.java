@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,21 @@ final class RowCache {
     }
     long position = current.index.findPosition(key, key.hashCode());
     return ring.readVersion(position, key.bytes().length, sequence);
+  }
+
+  /**
+   * Returns the cached value of {@code key} at {@code sequence}, or else offers and returns what
+   * {@code store} has at or after it.
+   */
+  byte @Nullable [] readThrough(
+      RowKey key, long sequence, Function<RowKey, byte @Nullable []> store) {
+    Version cached = findVersion(key, sequence);
+    if (cached != null) {
+      return cached.value();
+    }
+    byte[] value = store.apply(key);
+    offerValue(key, value, sequence, false);
+    return value;
   }
 
   /** Returns whether any version of {@code key} is cached. It copies no value. */

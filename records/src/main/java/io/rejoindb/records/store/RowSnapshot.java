@@ -1,6 +1,5 @@
 package io.rejoindb.records.store;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,55 +30,17 @@ public final class RowSnapshot implements RowView {
 
   @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
-    KeyList list = KeyList.findForRange(range);
-    List<RowKey> keys = list == null ? null : findCachedKeys(list);
-    return keys == null
-        ? source.openCursor(shared.snapshot, range, order)
-        : new KeyListCursor(this, keys, range, order);
+    return new CachedScans(
+            source.cache(),
+            sequence,
+            this,
+            (stored, direction) -> source.openCursor(shared.snapshot, stored, direction))
+        .openCursor(range, order);
   }
 
   @Override
   public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
     return pin.pinSnapshot(shared::retain);
-  }
-
-  /** Returns the keys of {@code list} if their rows are cached, or hot enough to be loaded now. */
-  private @Nullable List<RowKey> findCachedKeys(KeyList list) {
-    RowCache cache = source.cache();
-    VersionRing.Version cached = cache.findVersion(list.cacheKey(), sequence);
-    if (cached != null) {
-      List<RowKey> keys = cached.value() == null ? null : list.decodeKeys(cached.value());
-      if (keys == null || keys.stream().allMatch(cache::containsKey)) {
-        return keys;
-      }
-    }
-    return cache.shouldLoad(list) ? loadRows(list) : null;
-  }
-
-  /** Caches {@code list} and its rows. Returns its keys, or null if they cannot be listed. */
-  private @Nullable List<RowKey> loadRows(KeyList list) {
-    List<RowKey> keys = new ArrayList<>();
-    List<byte[]> values = new ArrayList<>();
-    boolean isListable = true;
-    try (RowCursor rows =
-        source.openCursor(shared.snapshot, list.getRange(), ScanOrder.ASCENDING)) {
-      while (isListable && rows.advance()) {
-        keys.add(rows.getKey());
-        values.add(rows.getValue());
-        isListable =
-            keys.size() <= KeyList.MAX_KEY_COUNT
-                && values.getLast().length <= RowCache.MAX_VALUE_BYTES;
-      }
-    }
-    byte[] encoded = isListable ? list.encodeKeys(keys) : null;
-    source.cache().offerValue(list.cacheKey(), encoded, sequence, true);
-    if (encoded == null) {
-      return null;
-    }
-    for (int index = 0; index < keys.size(); index++) {
-      source.cache().offerValue(keys.get(index), values.get(index), sequence, true);
-    }
-    return keys;
   }
 
   @Override

@@ -13,14 +13,12 @@ import org.rocksdb.WriteOptions;
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
   byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
-    VersionRing.Version cached = cache.findVersion(key, sequence);
-    if (cached != null) {
-      return cached.value();
-    }
+    return cache.readThrough(key, sequence, missedKey -> readStoredValue(options, missedKey));
+  }
+
+  private byte @Nullable [] readStoredValue(ReadOptions options, RowKey key) {
     try {
-      byte[] value = database.get(options, key.bytes());
-      cache.offerValue(key, value, sequence, false);
-      return value;
+      return database.get(options, key.bytes());
     } catch (RocksDBException failure) {
       if (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete) {
         throw new CacheMissException();

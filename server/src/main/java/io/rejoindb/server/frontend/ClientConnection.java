@@ -46,7 +46,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private RequestRouter<Exchange> router;
   private @Nullable ScheduledFuture<?> moveTimer;
   private long receivedBytes;
-  private long lastProgressNanos = System.nanoTime();
+  private long lastProgressNanos;
   private boolean hasReceivedCommand;
   private boolean hasInputEnded;
   private boolean isAdvancing;
@@ -59,6 +59,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     this.context = context;
     this.channel = channel;
     this.loop = loop;
+    lastProgressNanos = loop.getNanos();
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     input = new InputQueue(client.memory.input());
     channel.config().setRecvByteBufAllocator(input);
@@ -99,7 +100,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (!input.addBuffer(bytes)) {
       evict();
     } else if (!isMoving) {
-      lastProgressNanos = System.nanoTime();
+      lastProgressNanos = loop.getNanos();
       readRequests();
       flowControl.applyLimits();
     }
@@ -176,7 +177,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** Closes the connection if it keeps scarce memory without progress, and otherwise retries. */
   void closeIfStalled() {
-    if (stallMonitor.checkConnection(System.nanoTime() - lastProgressNanos)) {
+    if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
     } else if (reader.hasInput()) {
       advance();
@@ -185,7 +186,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** Closes the connection if it has sent all replies and has been silent for {@code idleNanos}. */
   void closeIfIdleFor(long idleNanos) {
-    if (writer.isIdle() && System.nanoTime() - lastProgressNanos >= idleNanos) {
+    if (writer.isIdle() && loop.getNanos() - lastProgressNanos >= idleNanos) {
       channel.close();
     }
   }
@@ -291,7 +292,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** The batch is short, so that a backlog soon moves the connection off the core's loop. */
   private boolean readBatch() {
-    long startNanos = System.nanoTime();
+    long startNanos = loop.getNanos();
     int commandCount = 0;
     while (commandCount < MAX_BATCH_COMMAND_COUNT
         && !client.isQuitting
@@ -335,7 +336,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     loop.executeIfPresent(
         this,
         () -> {
-          lastProgressNanos = System.nanoTime();
+          lastProgressNanos = loop.getNanos();
           stallMonitor.recordGrant();
           advance();
         });
@@ -347,7 +348,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   private void onSent() {
-    lastProgressNanos = System.nanoTime();
+    lastProgressNanos = loop.getNanos();
     if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
       advance();
     }

@@ -2,7 +2,8 @@ package io.rejoindb.server.frontend;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.util.HashSet;
+import io.rejoindb.server.transport.NettyTaskLoop;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 final class ConnectionLoop {
   private final EventLoop eventLoop;
   private final FrontendMetrics metrics = new FrontendMetrics();
-  private final Set<ClientConnection> connections = new HashSet<>();
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
 
   private volatile boolean isUsed;
   private volatile long workCount;
@@ -22,6 +23,11 @@ final class ConnectionLoop {
 
   EventLoop getEventLoop() {
     return eventLoop;
+  }
+
+  /** Returns the monotonic time. */
+  long getNanos() {
+    return new NettyTaskLoop(eventLoop).getNanos();
   }
 
   FrontendMetrics getMetrics() {

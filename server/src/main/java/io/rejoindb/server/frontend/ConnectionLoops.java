@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,14 +41,21 @@ final class ConnectionLoops {
 
   private volatile boolean isLoadHeavy;
   private volatile boolean isGroupHot;
-  private long windowStartNanos = System.nanoTime();
+  private long windowStartNanos;
   private long windowStartWork;
 
   ConnectionLoops(EventLoop coreEventLoop, int workerLoopCount) {
+    this(coreEventLoop, workerLoopCount, Channels::createEventLoop);
+  }
+
+  /** {@code loopFactory} creates a worker loop with the given name. */
+  ConnectionLoops(
+      EventLoop coreEventLoop, int workerLoopCount, Function<String, EventLoop> loopFactory) {
     coreLoop = new ConnectionLoop(coreEventLoop);
+    windowStartNanos = coreLoop.getNanos();
     workerLoops =
         IntStream.range(0, 2 * workerLoopCount)
-            .mapToObj(index -> new ConnectionLoop(Channels.createEventLoop("client-" + index)))
+            .mapToObj(index -> new ConnectionLoop(loopFactory.apply("client-" + index)))
             .toList();
     allLoops = Stream.concat(Stream.of(coreLoop), workerLoops.stream()).toList();
   }
@@ -82,7 +90,7 @@ final class ConnectionLoops {
   void recordCommands(ConnectionLoop loop, int commandCount, long startNanos) {
     long timeUnitCount =
         commandCount >= MIN_BACKLOG_COMMAND_COUNT && loop.equals(coreLoop)
-            ? (System.nanoTime() - startNanos) / NANOS_PER_WORK_UNIT
+            ? (loop.getNanos() - startNanos) / NANOS_PER_WORK_UNIT
             : 0;
     recordWork(loop, Math.max(commandCount, timeUnitCount), startNanos);
   }

@@ -10,11 +10,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.Forwarder;
 import io.rejoindb.records.serving.ForwardingReceiver;
+import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
@@ -22,8 +24,10 @@ import io.rejoindb.server.transport.NettyTaskLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The client port of a replica. Any thread may call it. */
@@ -56,12 +60,13 @@ public final class Frontend {
       Authenticator authenticator,
       Topology topology,
       LocalReplica replica,
-      RecordService records,
-      EventLoop coreLoop,
+      RequestService requests,
+      ConnectionLoops loops,
       Consumer<Channel> tlsInitializer) {
-    this.coreLoop = coreLoop;
+    this.loops = loops;
     this.tlsInitializer = tlsInitializer;
-    loops = new ConnectionLoops(coreLoop, options.workerLoopCount());
+    coreLoop = loops.getCoreLoop().getEventLoop();
+
     context =
         new FrontendContext(
             options,
@@ -69,13 +74,13 @@ public final class Frontend {
             authenticator,
             topology,
             replica,
-            records.getRequestService(),
+            requests,
             new TopologyReplies(topology),
             new MemoryBudget(options.memoryBudgetBytes()),
             new RequestCountLimit(),
             loops,
             new RequestMirror(),
-            new HandoverState());
+            new HandoverState(new NettyTaskLoop(coreLoop)));
     topology.addOwnLeaderListener(this::onLeaderChanged);
     replica.addSessionListener(this::onLeaderChanged);
   }
@@ -88,16 +93,54 @@ public final class Frontend {
   public static Frontend create(
       NodeHandle node, Topology topology, RecordService records, Consumer<Channel> tlsInitializer) {
     ClusterConfig config = node.getConfig();
+    FrontendOptions options = FrontendOptions.createDefault();
     return new Frontend(
-        FrontendOptions.createDefault(),
+        options,
         config.getClusterId(),
         new Authenticator(
             config.getSecrets().readPasswordHashes(), node.isAuthenticationRequired()),
         topology,
         new NodeReplica(node, topology.getOwnGroup()),
-        records,
-        node.getEventLoop(),
+        records.getRequestService(),
+        new ConnectionLoops(node.getEventLoop(), options.workerLoopCount()),
         tlsInitializer);
+  }
+
+  /**
+   * Creates a frontend that needs no password, and gets its connections through {@link
+   * #addChannel}. If one thread runs all its event loops, it is deterministic.
+   *
+   * @param loopFactory creates a worker loop with the given name
+   */
+  public static Frontend createWithoutPort(
+      FrontendOptions options,
+      ClusterId clusterId,
+      Topology topology,
+      LocalReplica replica,
+      RequestService requests,
+      EventLoop coreLoop,
+      Function<String, EventLoop> loopFactory) {
+    Frontend frontend =
+        new Frontend(
+            options,
+            clusterId,
+            new Authenticator(PasswordHashes.NONE, false),
+            topology,
+            replica,
+            requests,
+            new ConnectionLoops(coreLoop, options.workerLoopCount(), loopFactory),
+            _ -> {});
+    var _ = frontend.scheduleEviction();
+    return frontend;
+  }
+
+  /**
+   * Serves {@code channel}, which is registered with the core's event loop and does not read yet.
+   */
+  public void addChannel(Channel channel) {
+    channel.pipeline().addLast(new EarlyInput());
+    // A channel can change its event loop only once its registration is complete.
+    coreLoop.execute(() -> acceptChannel(channel));
   }
 
   /** Starts to listen. It may be called again after a failure. */
@@ -112,16 +155,15 @@ public final class Frontend {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new EarlyInput());
-                    // A channel can change its event loop only once its registration is complete.
-                    coreLoop.execute(() -> acceptChannel(channel));
+                    addChannel(channel);
                   }
                 })
             .bind(address);
     return binding.addListener(_ -> {
       if (binding.isSuccess()) {
         listener = binding.channel();
-        scheduleEviction(binding.channel());
+        var eviction = scheduleEviction();
+        binding.channel().closeFuture().addListener(_ -> eviction.cancel(false));
         var sampling = new CommitRateMonitor(loops).start(context.replica());
         binding.channel().closeFuture().addListener(_ -> sampling.cancel(false));
       }
@@ -136,7 +178,7 @@ public final class Frontend {
    */
   public CompletableFuture<Boolean> drain(Duration timeout) {
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = getNanos() + timeout.toNanos();
     coreLoop.execute(() -> continueDrain(deadlineNanos, drained));
     return drained;
   }
@@ -169,6 +211,16 @@ public final class Frontend {
     return loops.sumMetrics();
   }
 
+  /** Returns the memory that connections hold beyond their allowances. */
+  public long getReservedBytes() {
+    return context.memoryBudget().getReservedBytes();
+  }
+
+  /** See {@link ConnectionLoops#setGroupHot}. Only the core's event loop may call it. */
+  public void setGroupHot(boolean isHot) {
+    loops.setGroupHot(isHot);
+  }
+
   public int getConnectionCount() {
     return loops.getConnectionCount();
   }
@@ -185,6 +237,10 @@ public final class Frontend {
     loops.executeForEach(ClientConnection::onLeaderChanged);
   }
 
+  private long getNanos() {
+    return loops.getCoreLoop().getNanos();
+  }
+
   private void acceptChannel(Channel channel) {
     FrontendMetrics metrics = loops.getCoreLoop().getMetrics();
     if (loops.getConnectionCount() >= context.options().maxConnectionCount()) {
@@ -197,7 +253,7 @@ public final class Frontend {
     metrics.addCount(FrontendCounter.CONNECTIONS_ACCEPTED, 1);
     loops.addToConnectionCount(1);
     channel.closeFuture().addListener(_ -> loops.addToConnectionCount(-1));
-    loops.recordWork(loops.getCoreLoop(), ConnectionLoops.WORK_PER_CONNECTION, System.nanoTime());
+    loops.recordWork(loops.getCoreLoop(), ConnectionLoops.WORK_PER_CONNECTION, getNanos());
     long id = ++lastConnectionId;
     ConnectionLoop loop = loops.chooseLoop(id);
     loop.adoptChannel(
@@ -211,7 +267,7 @@ public final class Frontend {
         });
   }
 
-  private void scheduleEviction(Channel boundListener) {
+  private Future<?> scheduleEviction() {
     long periodNanos = context.options().stallTimeout().toNanos() / StallMonitor.CHECKS_PER_TIMEOUT;
     Runnable evictStalledConnections =
         () -> {
@@ -220,14 +276,12 @@ public final class Frontend {
             loops.executeForEach(ClientConnection::closeIfStalled);
           }
         };
-    var timer =
-        coreLoop.scheduleWithFixedDelay(
-            evictStalledConnections, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    boundListener.closeFuture().addListener(_ -> timer.cancel(false));
+    return coreLoop.scheduleWithFixedDelay(
+        evictStalledConnections, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
   }
 
   private void continueDrain(long deadlineNanos, CompletableFuture<Boolean> drained) {
-    boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
+    boolean isOverdue = getNanos() - deadlineNanos >= 0;
     boolean mayGetRedirections = context.handover().getNanosSinceServing() < DRAIN_IDLE_NANOS;
     boolean isDrained = loops.getConnectionCount() == 0 && (isOverdue || !mayGetRedirections);
     if (listener != null && (isOverdue || isDrained)) {

@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param memoryBudgetBytes what all connections together may buffer beyond their allowances
  * @param workerLoopCount the event loops over which connections spread under load; may be 0
  */
-record FrontendOptions(
+public record FrontendOptions(
     Duration holdTimeout,
     Duration authenticationTimeout,
     Duration stallTimeout,

@@ -2,20 +2,27 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.records.serving.Forwarder;
 import io.rejoindb.records.serving.ForwardingStream;
+import io.rejoindb.records.serving.TaskLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of a former leader need to know of its last session. Thread-safe. */
 final class HandoverState {
-  private volatile long servingEndNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+  private final TaskLoop loop;
+  private volatile long servingEndNanos;
   private volatile @Nullable Forwarder forwarder;
 
+  HandoverState(TaskLoop loop) {
+    this.loop = loop;
+    servingEndNanos = loop.getNanos() - TimeUnit.HOURS.toNanos(1);
+  }
+
   void recordServingEnd() {
-    servingEndNanos = System.nanoTime();
+    servingEndNanos = loop.getNanos();
   }
 
   long getNanosSinceServing() {
-    return System.nanoTime() - servingEndNanos;
+    return loop.getNanos() - servingEndNanos;
   }
 
   void setForwarder(Forwarder started) {

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.PeerTransport;
 import java.util.concurrent.TimeUnit;
 
@@ -43,7 +44,7 @@ public final class ShadowFrontend {
             new ConnectionLoops(eventLoop, 0),
             // These two are never connected, so a mirrored request cannot leave the process.
             new RequestMirror(),
-            new HandoverState());
+            new HandoverState(new NettyTaskLoop(eventLoop)));
   }
 
   /** Takes over an authenticated peer connection. It must be called on that connection's loop. */

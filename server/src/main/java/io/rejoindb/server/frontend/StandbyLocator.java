@@ -3,7 +3,9 @@ package io.rejoindb.server.frontend;
 import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.serving.LeaderLocator;
+import io.rejoindb.records.serving.TaskLoop;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -24,16 +26,17 @@ final class StandbyLocator implements LeaderLocator {
 
   private final TopologyLocator topology;
   private final ClientState client;
-  private final EventLoop eventLoop;
+  private final TaskLoop loop;
   private final Runnable onHoldEnded;
-  private long nextHoldNanos = System.nanoTime();
+  private long nextHoldNanos;
   private boolean isHolding;
 
   StandbyLocator(
       TopologyLocator topology, ClientState client, EventLoop eventLoop, Runnable onHoldEnded) {
     this.topology = topology;
     this.client = client;
-    this.eventLoop = eventLoop;
+    this.loop = new NettyTaskLoop(eventLoop);
+    nextHoldNanos = loop.getNanos();
     this.onHoldEnded = onHoldEnded;
   }
 
@@ -72,16 +75,16 @@ final class StandbyLocator implements LeaderLocator {
 
   /** Starts a hold unless one has just ended, and returns whether one lasts. */
   private boolean holdBriefly() {
-    if (!isHolding && System.nanoTime() - nextHoldNanos >= 0) {
+    if (!isHolding && loop.getNanos() - nextHoldNanos >= 0) {
       isHolding = true;
-      eventLoop.schedule(this::endHold, HOLD_NANOS, TimeUnit.NANOSECONDS);
+      loop.scheduleTask(HOLD_NANOS, this::endHold);
     }
     return isHolding;
   }
 
   private void endHold() {
     isHolding = false;
-    nextHoldNanos = System.nanoTime() + MIN_HOLD_INTERVAL_NANOS;
+    nextHoldNanos = loop.getNanos() + MIN_HOLD_INTERVAL_NANOS;
     onHoldEnded.run();
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.transport;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Ticker;
 import io.rejoindb.records.serving.TaskLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -13,7 +14,9 @@ public record NettyTaskLoop(EventLoop eventLoop) implements TaskLoop {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    // For any event loop on a real thread, this is System.nanoTime().
+    Ticker ticker = eventLoop.ticker();
+    return ticker.initialNanoTime() + ticker.nanoTime();
   }
 
   @Override

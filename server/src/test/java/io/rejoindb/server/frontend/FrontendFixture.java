@@ -65,8 +65,8 @@ final class FrontendFixture implements AutoCloseable {
             new Authenticator(config.getSecrets().readPasswordHashes(), isAuthenticationRequired),
             topology,
             replica,
-            replica.records,
-            coreLoop,
+            replica.records.getRequestService(),
+            new ConnectionLoops(coreLoop, options.workerLoopCount()),
             security::secureInbound);
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();

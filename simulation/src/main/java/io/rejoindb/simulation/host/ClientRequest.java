@@ -9,9 +9,9 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.kernel.Violation;
-import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** One write or read, sent to one serving session. A write's payload starts with its id. */
+/** One proposal or read confirmation, sent to one serving session of a core. */
 public final class ClientRequest implements ProposalCallback, ReadCallback {
   /** What the client has been told. */
   public enum Outcome {
@@ -31,6 +31,8 @@ public final class ClientRequest implements ProposalCallback, ReadCallback {
   private final ServingSession session;
   private final long id;
   private Outcome outcome = Outcome.PENDING;
+  private @Nullable ProposalCallback proposalCallback;
+  private @Nullable ReadCallback readCallback;
 
   ClientRequest(Cluster cluster, CoreHost core, ServingSession session, long id) {
     this.cluster = cluster;
@@ -42,7 +44,7 @@ public final class ClientRequest implements ProposalCallback, ReadCallback {
   /** Returns the id of the write that {@code entry} holds, or {@link #NO_ID}. */
   public static long findWriteId(LogEntry entry) {
     return entry instanceof DataEntry data && data.payload().length > 0
-        ? ByteBuffer.wrap(data.payload()).getLong()
+        ? WritePayloads.readId(data.payload())
         : NO_ID;
   }
 
@@ -62,36 +64,79 @@ public final class ClientRequest implements ProposalCallback, ReadCallback {
     return outcome;
   }
 
-  byte[] createPayload(int paddingByteCount) {
-    return ByteBuffer.allocate(Long.BYTES + paddingByteCount).putLong(id).array();
+  /** Proposes an entry of the write executor, and passes the outcome on to {@code callback}. */
+  public void proposeExecutorEntry(byte[] payload, ProposalCallback callback) {
+    proposalCallback = callback;
+    propose(WritePayloads.appendExecutorId(payload, id));
+  }
+
+  void propose(byte[] payload) {
+    cluster.getEnvironment().trace().recordMessage(core, () -> this + ": write");
+    core.deliver(replica -> replica.propose(session, payload, this));
+  }
+
+  /** Asks for a read index, and passes the outcome on to {@code callback}. */
+  public void confirmRead(@Nullable ReadCallback callback) {
+    readCallback = callback;
+    cluster.getEnvironment().trace().recordMessage(core, () -> this + ": read");
+    core.deliver(replica -> {
+      cluster.notifyObservers(observer -> observer.onReadStarted(core, this));
+      replica.confirmRead(session, this);
+    });
+  }
+
+  /** Ends a request with a callback that its core can no longer answer, as the server does. */
+  public void abandonIfCoreClosed() {
+    if (outcome == Outcome.PENDING && core.isClosed()) {
+      if (readCallback != null) {
+        onRejected();
+      } else {
+        onOutcomeUnknown();
+      }
+    }
   }
 
   @Override
   public void onCommitted(LogPosition position) {
     complete(Outcome.WRITE_ACKNOWLEDGED);
     cluster.notifyObservers(observer -> observer.onWriteAcknowledged(core, this, position));
+    if (proposalCallback != null) {
+      proposalCallback.onCommitted(position);
+    }
   }
 
   @Override
   public void onNotApplied() {
     complete(Outcome.WRITE_NOT_APPLIED);
     cluster.notifyObservers(observer -> observer.onWriteNotApplied(core, this));
+    if (proposalCallback != null) {
+      proposalCallback.onNotApplied();
+    }
   }
 
   @Override
   public void onOutcomeUnknown() {
     complete(Outcome.WRITE_OUTCOME_UNKNOWN);
+    if (proposalCallback != null) {
+      proposalCallback.onOutcomeUnknown();
+    }
   }
 
   @Override
   public void onConfirmed(LogIndex readIndex) {
     complete(Outcome.READ_CONFIRMED);
     cluster.notifyObservers(observer -> observer.onReadConfirmed(core, this, readIndex));
+    if (readCallback != null) {
+      readCallback.onConfirmed(readIndex);
+    }
   }
 
   @Override
   public void onRejected() {
     complete(Outcome.READ_REJECTED);
+    if (readCallback != null) {
+      readCallback.onRejected();
+    }
   }
 
   private void complete(Outcome newOutcome) {

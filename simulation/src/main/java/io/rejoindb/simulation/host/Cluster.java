@@ -128,21 +128,21 @@ public final class Cluster {
     return cores;
   }
 
-  /** Proposes a write to {@code core} under {@code session}, which may have ended. */
+  /** Creates a request to {@code core} under {@code session}, which may have ended. */
+  public ClientRequest createRequest(CoreHost core, ServingSession session) {
+    return new ClientRequest(this, core, session, ++requestCount);
+  }
+
+  /** Proposes a write that changes no record, past the request path. */
   public ClientRequest submitWrite(CoreHost core, ServingSession session, int paddingByteCount) {
-    ClientRequest write = new ClientRequest(this, core, session, ++requestCount);
-    environment.trace().recordMessage(core, () -> write + ": write");
-    core.deliver(replica -> replica.propose(session, write.createPayload(paddingByteCount), write));
+    ClientRequest write = createRequest(core, session);
+    write.propose(WritePayloads.createDirectPayload(write.getId(), paddingByteCount));
     return write;
   }
 
   public ClientRequest submitRead(CoreHost core, ServingSession session) {
-    ClientRequest read = new ClientRequest(this, core, session, ++requestCount);
-    environment.trace().recordMessage(core, () -> read + ": read");
-    core.deliver(replica -> {
-      notifyObservers(observer -> observer.onReadStarted(core, read));
-      replica.confirmRead(session, read);
-    });
+    ClientRequest read = createRequest(core, session);
+    read.confirmRead(null);
     return read;
   }
 

@@ -50,6 +50,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private final SimulatedVolume.Lineage openedLineage;
   private List<Consumer<Replica>> pendingEvents = new ArrayList<>();
   private @Nullable Replica replica;
+  private @Nullable LeaderHint leader;
   private @Nullable ServingSession session;
   private @Nullable StandbyHint standby;
   private @Nullable ClockAgreement clockAgreement;
@@ -98,7 +99,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   void close(boolean resetConnections) {
     if (!closed) {
       closed = true;
-      session = null;
+      onServingStopped();
       endpoint.close(resetConnections);
       storage.cancelTransfer();
     }
@@ -130,6 +131,10 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   public @Nullable StandbyHint getStandby() {
     return standby;
+  }
+
+  public @Nullable LeaderHint getLeader() {
+    return leader;
   }
 
   public ReplicaStatus getStatus() {
@@ -266,10 +271,14 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void onServingStopped() {
     session = null;
+    cluster.notifyObservers(observer -> observer.onServingStopped(this));
   }
 
   @Override
-  public void onLeaderChanged(@Nullable LeaderHint leader) {}
+  public void onLeaderChanged(@Nullable LeaderHint newLeader) {
+    leader = newLeader;
+    cluster.notifyObservers(observer -> observer.onLeaderChanged(this));
+  }
 
   @Override
   public void onStandbyChanged(@Nullable StandbyHint newStandby) {

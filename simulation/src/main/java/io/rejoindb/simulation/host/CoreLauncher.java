@@ -73,7 +73,7 @@ final class CoreLauncher {
           VolumeAccess.open(
               process.getMember(),
               process.getDisk(),
-              new HashChainStore.Factory(),
+              new SimulatedStore.Factory(),
               cluster.getSettings().storage(),
               environment.random());
     } catch (VolumeRefusedException refusal) {

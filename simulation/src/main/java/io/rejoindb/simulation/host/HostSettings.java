@@ -32,8 +32,15 @@ public record HostSettings(
 
   /** Returns options with small segments, so that a few dozen entries lead to compaction. */
   public static StorageOptions createStorageOptions(int retainedBytes) {
-    LogOptions log = new LogOptions(512, 4_096, 8_192, 4_096);
+    return createStorageOptions(retainedBytes, 1, 256);
+  }
+
+  /** Like {@link #createStorageOptions(int)}, for entries that are {@code scale} times as large. */
+  public static StorageOptions createStorageOptions(
+      int unscaledRetainedBytes, int scale, int imageChunkBytes) {
+    LogOptions log = new LogOptions(512, 4_096 * scale, 8_192 * scale, 4_096 * scale);
+    long retainedBytes = (long) unscaledRetainedBytes * scale;
     return new StorageOptions(
-        log, retainedBytes, retainedBytes, 4L * retainedBytes, retainedBytes, 256);
+        log, retainedBytes, retainedBytes, 4 * retainedBytes, retainedBytes, imageChunkBytes);
   }
 }

@@ -39,6 +39,14 @@ public interface Observer {
 
   default void onServingStarted(CoreHost core, ServingSession session) {}
 
+  /** The core's session has ended, or the core has closed. */
+  default void onServingStopped(CoreHost core) {}
+
+  default void onLeaderChanged(CoreHost core) {}
+
+  /** The core's process exits after {@code gracePeriod}. */
+  default void onShutdownStarted(CoreHost core, long gracePeriod) {}
+
   /** A request that the serving core executed now would use {@code time}. */
   default void onTimeRead(CoreHost core, AgreedTime time) {}
 

@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.host;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -19,6 +20,11 @@ public final class ProcessClocks {
     this.loop = loop;
     this.monotonicOffset = monotonicOffset;
     this.stallThreshold = stallThreshold;
+  }
+
+  /** Returns the correct Unix time in milliseconds. */
+  public static long getCorrectMillis(EventLoop loop) {
+    return (START_UNIX_TIME + loop.getTime()) / MILLISECOND;
   }
 
   public long getCorrectUnixTime() {

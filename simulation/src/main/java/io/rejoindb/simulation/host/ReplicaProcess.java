@@ -154,6 +154,7 @@ public final class ReplicaProcess {
     CoreHost core = getCore();
     if (core != null) {
       core.deliver(Replica::beginShutdown);
+      cluster.notifyObservers(observer -> observer.onShutdownStarted(core, gracePeriod));
     }
     schedule(gracePeriod, () -> exit(ExitCause.STOPPED));
   }
@@ -176,7 +177,7 @@ public final class ReplicaProcess {
   }
 
   /** Runs {@code action} on one of the process's threads: later if paused, never after its exit. */
-  void schedule(long delay, Runnable action) {
+  public void schedule(long delay, Runnable action) {
     environment
         .loop()
         .schedule(
@@ -193,7 +194,7 @@ public final class ReplicaProcess {
             });
   }
 
-  long readClock() {
+  public long readClock() {
     return clocks.readMonotonic();
   }
 

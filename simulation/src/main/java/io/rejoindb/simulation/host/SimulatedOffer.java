@@ -35,7 +35,7 @@ final class SimulatedOffer implements ImageProvider {
 
   DonorVolume verifyVolume() throws IOException {
     try {
-      return DonorVolume.open(process.getDisk(), new HashChainStore.Factory(), options);
+      return DonorVolume.open(process.getDisk(), new SimulatedStore.Factory(), options);
     } catch (VolumeRefusedException unreadable) {
       throw new CorruptDataException("the identity has become unreadable", unreadable);
     }

@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.storage.Volume;
 import java.io.IOException;
 import java.util.List;
@@ -73,6 +74,16 @@ public final class SimulatedStorage implements ReplicaStorage {
     if (access instanceof VolumeAccess.Data data) {
       data.stores().getCurrent().suspendFlushes();
     }
+  }
+
+  /** Returns the rows of the core's own store. */
+  public MemoryRowStore getRows() {
+    return ((VolumeAccess.Data) access).stores().getCurrent().getRows();
+  }
+
+  /** Runs the apply thread's next request now, and returns whether there was one. */
+  public boolean runPendingApply() {
+    return !core.getProcess().isDiskHung() && applies.runFirst();
   }
 
   VolumeAccess getAccess() {
@@ -245,10 +256,10 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   private void reportStore(@Nullable History storeHistory) {
     if (storeHistory != null && hasStore() && access instanceof VolumeAccess.Data data) {
-      HashChainStore store = data.stores().getCurrent();
+      SimulatedStore store = data.stores().getCurrent();
       LogIndex index = store.getAppliedState().position().index();
-      cluster.notifyObservers(
-          observer -> observer.onStoreChanged(core, storeHistory.id(), index, store.getDigest()));
+      cluster.notifyObservers(observer ->
+          observer.onStoreChanged(core, storeHistory.id(), index, store.getRows().getDigest()));
     }
   }
 

@@ -24,7 +24,7 @@ sealed interface VolumeAccess {
   static VolumeAccess open(
       Member member,
       Disk disk,
-      HashChainStore.Factory stores,
+      SimulatedStore.Factory stores,
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
@@ -55,7 +55,7 @@ sealed interface VolumeAccess {
     saveState(getState().withoutData());
   }
 
-  record Data(Volume volume, HashChainStore.Factory stores) implements VolumeAccess {
+  record Data(Volume volume, SimulatedStore.Factory stores) implements VolumeAccess {
     @Override
     public DurableState getState() {
       return volume.getState();

@@ -4,38 +4,30 @@ import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.simulation.client.WorkloadPlan;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.host.HostSettings;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import java.util.List;
 
-/**
- * Everything that a seed decides before its run starts.
- *
- * @param requestInterval the mean time between two bursts of client requests to one leader
- */
-record RunPlan(
-    Group.Shape shape,
-    HostSettings settings,
-    FaultMix faults,
-    long requestInterval,
-    int maxPaddingByteCount) {
+/** Everything that a seed decides before its run starts. */
+record RunPlan(Group.Shape shape, HostSettings settings, FaultMix faults, WorkloadPlan workload) {
   /** Groups of three reach deep states far sooner, and cost least. */
   private static final List<Integer> GROUP_SIZES = List.of(3, 3, 3, 3, 3, 5, 5, 5, 5, 7);
 
   private static final List<Integer> WITNESS_COUNTS = List.of(0, 0, 0, 0, 1, 1, 1, 1, 2);
 
   static RunPlan draw(SeededRandom random) {
+    WorkloadPlan workload = WorkloadPlan.draw(random);
     return new RunPlan(
         new Group.Shape(random.drawElement(GROUP_SIZES), random.drawElement(WITNESS_COUNTS)),
-        drawSettings(random),
+        drawSettings(random, workload.valueSize().getMaxBytes()),
         FaultMix.draw(random),
-        random.drawLogUniform(25 * MILLISECOND, 300 * MILLISECOND),
-        random.drawElement(List.of(0, 100, 1_500)));
+        workload);
   }
 
-  private static HostSettings drawSettings(SeededRandom random) {
+  private static HostSettings drawSettings(SeededRandom random, int maxValueBytes) {
     Timing timing =
         new Timing(
             random.drawElement(List.of(50, 100, 100)) * MILLISECOND,
@@ -49,7 +41,9 @@ record RunPlan(
     return new HostSettings(
         timing,
         HostSettings.createStorageOptions(
-            random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20))),
+            random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20)),
+            1 + maxValueBytes / 5_000,
+            1_024 + maxValueBytes),
         random.drawLogUniform(2 * MILLISECOND, 200 * MILLISECOND),
         random.drawLogUniform(200 * MICROSECOND, (random.drawChance(0.1) ? 200 : 20) * MILLISECOND),
         random.drawElement(List.of(0.0, 0.1, 0.7)),

@@ -2,10 +2,10 @@ package io.rejoindb.simulation.run;
 
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
+import io.rejoindb.simulation.client.Workload;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
-import io.rejoindb.simulation.control.Workload;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.fault.FaultMix;
@@ -53,10 +53,7 @@ public final class SeededRun {
 
   private Verdict execute() {
     environment.trace().recordDecision("plan", plan::toString);
-    group
-        .cluster()
-        .addObserver(
-            new Workload(group.cluster(), plan.requestInterval(), plan.maxPaddingByteCount()));
+    Workload workload = Workload.attach(group.cluster(), plan.workload());
     group.cluster().addObserver(new WallClockFaults(environment, plan.shape().dataMemberCount()));
     group.scheduler().startAll();
     boolean faultyInit = plan.faults().startsDuringInit();
@@ -70,6 +67,9 @@ public final class SeededRun {
     if (verdict == Verdict.CONVERGED
         && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
       group.checkers().provenReplicas().checkAdmissions();
+    }
+    if (verdict != Verdict.ALL_LOGS_LOST) {
+      workload.finishRun();
     }
     return verdict;
   }

@@ -18,7 +18,7 @@ public final class Summary {
   private static final int MAX_LISTED_FAILURE_COUNT = 1_000;
 
   private static final int MAX_PRINTED_FAILURE_COUNT = 40;
-  private static final int MAX_MESSAGE_LENGTH = 200;
+  private static final int MAX_MESSAGE_LENGTH = 300;
 
   private record Tally(LongAdder occurrenceCount, LongAdder seedCount) {}
 

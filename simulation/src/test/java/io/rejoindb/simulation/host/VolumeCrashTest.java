@@ -40,7 +40,7 @@ class VolumeCrashTest {
   private static final VolumeOwner OWNER =
       new VolumeOwner(new ClusterId(new UUID(1, 1)), new GroupId(0), new MemberName("orders-0-0"));
   private static final History HISTORY = History.createInitial(new HistoryId(new UUID(2, 2)));
-  private static final StateStore.Factory STORES = new HashChainStore.Factory();
+  private static final StateStore.Factory STORES = new SimulatedStore.Factory();
 
   /** The expected term, and the log from index 1. */
   private record Contents(long term, List<LogEntry> log) {}
@@ -135,8 +135,9 @@ class VolumeCrashTest {
       long term =
           (prefix.isEmpty() ? 1 : prefix.getLast().position().term().value()) + random.nextInt(2);
       for (int i = random.nextInt(1, 4); i > 0; i--) {
-        byte[] payload = new byte[(int) random.drawLogUniform(8, 3000)];
-        random.nextBytes(payload);
+        byte[] payload =
+            WritePayloads.createDirectPayload(
+                random.nextLong(), (int) random.drawLogUniform(8, 3000));
         LogPosition position = new LogPosition(new Term(term), new LogIndex(log.size() + 1L));
         log.add(new DataEntry(position, payload));
         if (random.drawChance(0.2)) {

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
-import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.store.EntryPayload;
+import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.RowKey;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -14,41 +17,50 @@ import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A state machine whose whole state is a hash of the entries applied. Like the production store it
+ * The record store with a sorted map and one file in place of RocksDB. Like the production store it
  * has no write-ahead log: a crash takes it back to its last flush.
  */
-final class HashChainStore implements StateStore {
+final class SimulatedStore implements StateStore {
   private static final String FILE_NAME = "chain";
   private static final String TEMPORARY_FILE_NAME = "chain.new";
 
-  private record Contents(AppliedState applied, long digest) {
+  private record Contents(AppliedState applied, Map<RowKey, byte[]> rows) {
     static void write(Encoder out, Contents contents) {
       AppliedState.write(out, contents.applied);
-      out.writeLong(contents.digest);
+      out.writeInt(contents.rows.size());
+      contents.rows.forEach((key, value) -> {
+        out.writeBytes(key.bytes());
+        out.writeBytes(value);
+      });
     }
 
     static Contents read(Decoder in) {
-      return new Contents(AppliedState.read(in), in.readLong());
+      Contents contents = new Contents(AppliedState.read(in), new TreeMap<>());
+      for (int count = in.readInt(); count > 0; count--) {
+        contents.rows.put(new RowKey(in.readBytes()), in.readBytes());
+      }
+      return contents;
     }
   }
 
   /** Opens stores, and remembers the one that it opened last. */
   static final class Factory implements StateStore.Factory {
-    private @Nullable HashChainStore current;
+    private @Nullable SimulatedStore current;
 
-    HashChainStore getCurrent() {
+    SimulatedStore getCurrent() {
       return requireNonNull(current);
     }
 
     @Override
     public StateStore open(Disk disk, String directory) throws IOException {
-      current = new HashChainStore(disk, directory, readContents(disk, directory));
+      current = new SimulatedStore(disk, directory, readContents(disk, directory));
       return current;
     }
 
@@ -56,18 +68,30 @@ final class HashChainStore implements StateStore {
     public AppliedState verify(Disk disk, String directory) throws IOException {
       return readContents(disk, directory).applied;
     }
+
+    @Override
+    public GroupFormat readFormat(List<LogEntry> entries) {
+      return EntryPayload.readHighestFormat(entries);
+    }
+
+    @Override
+    public GroupFormat readFormat(Disk disk, String directory) throws IOException {
+      return createRows(readContents(disk, directory)).getFormat();
+    }
   }
 
   private final Disk disk;
   private final String directory;
-  private Contents contents;
+  private final MemoryRowStore rows;
+  private AppliedState applied;
   private LogIndex flushedIndex;
   private boolean flushesSuspended;
 
-  private HashChainStore(Disk disk, String directory, Contents contents) throws IOException {
+  private SimulatedStore(Disk disk, String directory, Contents contents) throws IOException {
     this.disk = disk;
     this.directory = directory;
-    this.contents = contents;
+    this.rows = createRows(contents);
+    this.applied = contents.applied;
     this.flushedIndex = contents.applied.position().index();
     disk.syncDirectory(directory);
   }
@@ -77,23 +101,21 @@ final class HashChainStore implements StateStore {
     flushesSuspended = true;
   }
 
-  long getDigest() {
-    return contents.digest;
+  MemoryRowStore getRows() {
+    return rows;
   }
 
   @Override
   public AppliedState getAppliedState() {
-    return contents.applied;
+    return applied;
   }
 
   @Override
-  public void apply(List<LogEntry> entries) {
-    long digest = contents.digest;
+  public void apply(List<LogEntry> entries) throws IOException {
+    applied = applied.advance(entries);
     for (LogEntry entry : entries) {
-      int payloadHash = entry instanceof DataEntry data ? Arrays.hashCode(data.payload()) : 0;
-      digest = mixDigest(mixDigest(digest, entry.position().term().value()), payloadHash);
+      rows.applyEntry(entry);
     }
-    contents = new Contents(contents.applied.advance(entries), digest);
   }
 
   @Override
@@ -103,12 +125,12 @@ final class HashChainStore implements StateStore {
 
   @Override
   public long getSizeBytes() {
-    return Encoder.computeSize(contents, Contents::write);
+    return Encoder.computeSize(new Contents(applied, rows.getRows()), Contents::write);
   }
 
   @Override
   public void requestFlush() throws IOException {
-    LogIndex appliedIndex = contents.applied.position().index();
+    LogIndex appliedIndex = applied.position().index();
     if (!flushesSuspended && appliedIndex.isAfter(flushedIndex)) {
       writeContents(directory);
       flushedIndex = appliedIndex;
@@ -123,10 +145,12 @@ final class HashChainStore implements StateStore {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    rows.close();
+  }
 
   private void writeContents(String targetDirectory) throws IOException {
-    byte[] body = Encoder.encode(contents, Contents::write);
+    byte[] body = Encoder.encode(new Contents(applied, rows.getRows()), Contents::write);
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + body.length);
     bytes.putInt(computeChecksum(ByteBuffer.wrap(body))).put(body).flip();
     String temporaryPath = Disk.join(targetDirectory, TEMPORARY_FILE_NAME);
@@ -141,7 +165,7 @@ final class HashChainStore implements StateStore {
 
   private static Contents readContents(Disk disk, String directory) throws IOException {
     if (!disk.list(directory).contains(FILE_NAME)) {
-      return new Contents(AppliedState.EMPTY, 0);
+      return new Contents(AppliedState.EMPTY, Map.of());
     }
     String path = Disk.join(directory, FILE_NAME);
     ByteBuffer bytes = ByteBuffer.wrap(disk.readAllBytes(path));
@@ -157,7 +181,7 @@ final class HashChainStore implements StateStore {
     return (int) checksum.getValue();
   }
 
-  private static long mixDigest(long digest, long value) {
-    return Long.rotateLeft((digest ^ value) * 0x9E3779B97F4A7C15L, 29) + 1;
+  private static MemoryRowStore createRows(Contents contents) {
+    return new MemoryRowStore(contents.rows, contents.applied.position().index(), () -> false);
   }
 }

@@ -1,0 +1,21 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.resp.Reply;
+
+/**
+ * Learns the order in which writes take effect, so that a host can check replies against a model.
+ * It is called on the write executor's loop.
+ */
+public interface ExecutionListener {
+  /** An entry begins. It is the next to be proposed, unless another begins first. */
+  default void onEntryStarted(long loggedClockMillis) {}
+
+  /**
+   * A client's write has {@code reply}, and takes effect if the open entry commits.
+   *
+   * @param firstCommand its arguments; for a transaction, those of its first command
+   * @param isSnapshotRead whether it has changed nothing, and has seen the state of an earlier
+   *     entry
+   */
+  default void onWriteExecuted(byte[][] firstCommand, Reply reply, boolean isSnapshotRead) {}
+}

@@ -1,0 +1,173 @@
+package io.rejoindb.simulation.client;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.history.HistoryChecker;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.Cluster;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.serving.ServingHost;
+import io.rejoindb.simulation.serving.ServingHosts;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Clients that send bursts of pipelines to every session from its start to just after its end, so
+ * deposed leaders and zombies get as many requests as the true leader.
+ */
+public final class Workload implements Observer {
+  private static final int MAX_PENDING_OPERATION_COUNT = 60;
+
+  private final Cluster cluster;
+  private final EventLoop loop;
+  private final SeededRandom random;
+  private final WorkloadPlan plan;
+  private final HistoryChecker checker;
+  private final ServingHosts hosts;
+  private final OperationGenerator generator;
+  private final Map<ReplicaProcess, List<ClientConnection>> connectionsByProcess =
+      new LinkedHashMap<>();
+  private GroupFormat format;
+  private int connectionCount;
+  private int operationCount;
+  private boolean isStopped;
+
+  private Workload(Cluster cluster, WorkloadPlan plan) {
+    this.cluster = cluster;
+    this.plan = plan;
+    loop = cluster.getEnvironment().loop();
+    random = cluster.getEnvironment().random().fork();
+    checker = new HistoryChecker(loop, plan.serving().tokenPolicy().window());
+    hosts = new ServingHosts(cluster, plan.serving(), checker);
+    generator = new OperationGenerator(random, loop, plan);
+    format = plan.initialFormat();
+  }
+
+  /** Gives the processes of {@code cluster} their request paths, and clients. */
+  public static Workload attach(Cluster cluster, WorkloadPlan plan) {
+    Workload workload = new Workload(cluster, plan);
+    cluster.addObserver(workload.checker);
+    cluster.addObserver(workload.hosts);
+    cluster.addObserver(workload);
+    cluster.getEnvironment().counters().increment(plan.valueSize());
+    return workload;
+  }
+
+  /** Ends the load on a group that has converged, and checks what it has left behind. */
+  public void finishRun() {
+    isStopped = true;
+    FinalChecks checks = new FinalChecks(cluster, hosts, checker, this::openConnection);
+    checks.requireReplies(listConnections());
+    checks.requireConsistentStore();
+    listConnections().forEach(ClientConnection::close);
+    checks.requireReleasedResources();
+  }
+
+  @Override
+  public void onServingStarted(CoreHost core, ServingSession session) {
+    if (!core.getStorage().getRows().getFormat().isAtLeast(format)) {
+      hosts.getHost(core.getProcess()).requestFormat(format);
+    }
+    scheduleBurst(core, session, plan.burstInterval() / 16);
+  }
+
+  /** Some acknowledged positions reach the other groups, as by gossip. */
+  @Override
+  public void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {
+    if (random.drawChance(0.2)) {
+      cluster.getWatermarks().recordPosition(write.getSession().history(), position);
+    }
+  }
+
+  @Override
+  public void onProcessExited(ReplicaProcess process, ExitCause cause) {
+    List<ClientConnection> connections = connectionsByProcess.remove(process);
+    if (connections != null) {
+      // The replies that the process has sent still arrive.
+      loop.schedule(MILLISECOND, () -> connections.forEach(ClientConnection::close));
+    }
+  }
+
+  private void scheduleBurst(CoreHost core, ServingSession session, long meanDelay) {
+    loop.schedule(random.drawExponential(meanDelay), () -> sendBurst(core, session));
+  }
+
+  private void sendBurst(CoreHost core, ServingSession session) {
+    if (isStopped) {
+      return;
+    }
+    boolean isServing = session.equals(core.getSession());
+    long spread = random.drawLogUniform(10 * MICROSECOND, 20 * MILLISECOND);
+    for (int count = random.nextInt(1, plan.clientCount() + 1); count > 0; count--) {
+      // Other members redirect the requests, or hold them during an election.
+      List<ReplicaProcess> processes = cluster.listProcesses();
+      ReplicaProcess target =
+          random.drawChance(isServing ? 0.02 : 0.6) && !processes.isEmpty()
+              ? random.drawElement(processes)
+              : core.getProcess();
+      loop.schedule(random.nextLong(spread), () -> sendPipeline(target));
+    }
+    if (isServing) {
+      ServingHost host = hosts.getHost(core.getProcess());
+      if (!format.equals(GroupFormat.LATEST) && random.drawChance(0.03)) {
+        format = new GroupFormat(random.nextInt(format.number(), GroupFormat.LATEST.number()) + 1);
+        loop.schedule(random.nextLong(spread), () -> host.requestFormat(format));
+      }
+      if (random.drawChance(0.05)) {
+        host.setGroupHot(random.nextBoolean());
+      }
+      scheduleBurst(core, session, plan.burstInterval());
+    }
+  }
+
+  private void sendPipeline(ReplicaProcess process) {
+    Member member = process.getMember();
+    if (isStopped || !process.isRunning() || member.isWitness() || member.isOfOtherGroup()) {
+      return;
+    }
+    List<ClientConnection> connections = listConnections(process);
+    connections.removeIf(ClientConnection::isClosed);
+    int index = random.nextInt(plan.clientCount());
+    ClientConnection connection =
+        index < connections.size() ? connections.get(index) : openConnection(process);
+    if (connection.listPendingOperations().size() < MAX_PENDING_OPERATION_COUNT) {
+      int length =
+          operationCount < plan.maxOperationCount()
+              ? (int) random.drawLogUniform(1, plan.maxPipelineLength() + 1L)
+              : 1;
+      operationCount += connection.sendPipeline(generator.drawPipeline(length)).size();
+    }
+    if (random.drawChance(0.02)) {
+      loop.schedule(random.drawLogUniform(100 * MICROSECOND, 100 * MILLISECOND), connection::close);
+    }
+  }
+
+  private ClientConnection openConnection(ReplicaProcess process) {
+    String name = "c" + ++connectionCount + "@" + process;
+    ClientConnection connection =
+        new ClientConnection(
+            name, cluster, hosts.getHost(process), checker, generator::recordResult);
+    listConnections(process).add(connection);
+    return connection;
+  }
+
+  private List<ClientConnection> listConnections(ReplicaProcess process) {
+    return connectionsByProcess.computeIfAbsent(process, _ -> new ArrayList<>());
+  }
+
+  private List<ClientConnection> listConnections() {
+    return connectionsByProcess.values().stream().flatMap(List::stream).toList();
+  }
+}

@@ -1,0 +1,107 @@
+package io.rejoindb.simulation.client;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.server.frontend.FrontendOptions;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.serving.ServingSettings;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The load of one seed. Most seeds are light, so that heavy ones are affordable.
+ *
+ * @param burstInterval the mean time between two bursts of requests to one leader
+ * @param maxPipelineLength the most operations that a client sends at once
+ * @param maxOperationCount after this many operations, only single ones are sent
+ * @param initialFormat the format that the first leader activates; later ones follow during the run
+ */
+public record WorkloadPlan(
+    long burstInterval,
+    int clientCount,
+    int maxPipelineLength,
+    int maxOperationCount,
+    int partitionCount,
+    ValueSize valueSize,
+    GroupFormat initialFormat,
+    ServingSettings serving) {
+
+  /** The largest values of a seed. Most of its values are still short. */
+  public enum ValueSize {
+    SHORT(100),
+    /**
+     * Enough to split a hash into rows, to stream a reply, and to exhaust a small memory budget.
+     */
+    STREAMED(5_000),
+    CHUNKED(300_000);
+
+    private final int maxBytes;
+
+    ValueSize(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    public int getMaxBytes() {
+      return maxBytes;
+    }
+  }
+
+  public static WorkloadPlan draw(SeededRandom random) {
+    ValueSize valueSize =
+        random.drawChance(0.06)
+            ? ValueSize.CHUNKED
+            : random.drawChance(0.35) ? ValueSize.STREAMED : ValueSize.SHORT;
+    return draw(random, valueSize, random.drawChance(0.4));
+  }
+
+  public static WorkloadPlan draw(SeededRandom random, ValueSize valueSize, boolean isHeavy) {
+    boolean isUpgraded = random.drawChance(valueSize == ValueSize.CHUNKED ? 0.6 : 0.15);
+    return new WorkloadPlan(
+        random.drawLogUniform(25 * MILLISECOND, (isHeavy ? 100 : 300) * MILLISECOND),
+        isHeavy ? random.nextInt(2, 7) : 2,
+        isHeavy ? random.drawElement(List.of(4, 12, 40)) : 3,
+        valueSize == ValueSize.CHUNKED ? 400 : 1_200,
+        random.nextInt(1, CommandGenerator.PARTITIONS.size() + 1),
+        valueSize,
+        isUpgraded
+            ? new GroupFormat(random.nextInt(1, GroupFormat.LATEST.number()))
+            : GroupFormat.LATEST,
+        drawServingSettings(random, valueSize));
+  }
+
+  private static ServingSettings drawServingSettings(SeededRandom random, ValueSize valueSize) {
+    boolean isMemoryScarce = random.drawChance(0.5);
+    FrontendOptions frontend =
+        new FrontendOptions(
+            Duration.ofMillis(random.drawElement(List.of(50, 1_500, 1_500))),
+            Duration.ofSeconds(10),
+            Duration.ofMillis(isMemoryScarce && random.drawChance(0.3) ? 300 : 10_000),
+            Integer.MAX_VALUE,
+            isMemoryScarce ? random.nextLong(8L * valueSize.maxBytes) : 512 << 20,
+            random.nextInt(3));
+    TokenPolicy tokenPolicy =
+        random.drawChance(0.25)
+            ? new TokenPolicy(
+                Duration.ofMillis(random.drawLogUniform(200, 3_000)),
+                random.drawLogUniform(500, 100_000))
+            : TokenPolicy.DEFAULT;
+    return new ServingSettings(
+        frontend,
+        Duration.ofMillis(random.drawElement(List.of(20, 200, 1_000, 1_000))),
+        random.drawChance(0.4)
+            ? random.drawLogUniform(2_000, 10_000 + 2L * valueSize.maxBytes)
+            : ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES,
+        tokenPolicy,
+        random.drawElement(List.of(0.0, 0.05, 0.5, 1.0)),
+        random.drawElement(List.of(0.0, 0.01, 0.1)),
+        random.nextBoolean() ? 4 << 20 : Math.max(256, valueSize.maxBytes / 4));
+  }
+
+  /** Returns whether tokens are forgotten, or refused, within a run. */
+  boolean hasSmallTokenTable() {
+    return !serving.tokenPolicy().equals(TokenPolicy.DEFAULT);
+  }
+}

@@ -1,0 +1,126 @@
+package io.rejoindb.simulation.history;
+
+import io.rejoindb.resp.Reply;
+import io.rejoindb.simulation.model.ModelState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One command or transaction that a client sends, and what became of it. */
+public final class Operation {
+  /**
+   * What the client sends.
+   *
+   * @param commands one command, or those between {@code MULTI} and {@code EXEC}
+   * @param isWrite whether it is ordered as a write, which {@code WATCH} and every transaction are
+   */
+  public record Content(List<List<String>> commands, boolean isTransaction, boolean isWrite) {
+    public static Content ofCommand(List<String> words, boolean isWrite) {
+      return new Content(List.of(words), false, isWrite);
+    }
+
+    public boolean isCommand(String name) {
+      return !isTransaction && commands.getFirst().getFirst().equalsIgnoreCase(name);
+    }
+  }
+
+  final Content content;
+  final ConnectionHistory connection;
+  final ConnectionHistory.Pipeline pipeline;
+
+  /** The index among the operations of its connection. */
+  final int index;
+
+  /** The {@code WATCH} operations that guard this transaction. */
+  final List<Operation> watches;
+
+  /** The steps in which a leader executed it, committed or not. */
+  final List<Step> executions = new ArrayList<>(1);
+
+  /** The step whose state explains the reply of a read. */
+  @Nullable Step observedStep;
+
+  @Nullable Reply reply;
+  boolean hasBoundVariables;
+
+  /** The earliest reached time that any leader has had while the operation was pending. */
+  long minReachedMillis = Long.MAX_VALUE;
+
+  /** Empty if a command has no key. */
+  private final String partition;
+
+  Operation(
+      Content content,
+      ConnectionHistory connection,
+      ConnectionHistory.Pipeline pipeline,
+      int index,
+      List<Operation> watches) {
+    this.content = content;
+    this.connection = connection;
+    this.pipeline = pipeline;
+    this.index = index;
+    this.watches = watches;
+    partition =
+        content.commands.stream()
+            .map(words -> words.size() == 1 ? "" : ModelState.getPartition(words.get(1)))
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+  }
+
+  public Content getContent() {
+    return content;
+  }
+
+  public @Nullable Reply findReply() {
+    return reply;
+  }
+
+  /** Returns whether the reply is the result of executing the commands. */
+  public boolean hasResult() {
+    return reply != null && !isRefused() && !getErrorCode().equals("UNKNOWNOUTCOME");
+  }
+
+  /** Returns whether the model knows to which writes the versions in the reply belong. */
+  public boolean hasBoundVariables() {
+    return hasBoundVariables;
+  }
+
+  /** Returns whether the reply says that the operation was not applied, and did not fail either. */
+  boolean isRefused() {
+    return switch (getErrorCode()) {
+      case "NOTAPPLIED", "MOVED", "ROLLEDBACK", "EXECABORT" -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the first word of the reply, or an empty string unless that is an error. */
+  String getErrorCode() {
+    return reply instanceof Reply.SimpleError error ? error.code() : "";
+  }
+
+  /** Returns whether two operations of one connection must take effect in the order of sending. */
+  boolean isOrderedWith(Operation other) {
+    return (content.isWrite && other.content.isWrite)
+        || partition.isEmpty()
+        || other.partition.isEmpty()
+        || partition.equals(other.partition);
+  }
+
+  /** Shortens the padding of the values in {@code text}. */
+  public static String abbreviateValues(@Nullable Object text) {
+    return String.valueOf(text)
+        .replaceAll("([\\w\\x00]{24})[\\w\\x00]+", "$1...")
+        .replaceAll("[^ -~]", "?");
+  }
+
+  @Override
+  public String toString() {
+    return "%s#%d %s%s"
+        .formatted(
+            connection,
+            index,
+            content.isTransaction ? "MULTI " : "",
+            abbreviateValues(content.commands));
+  }
+}

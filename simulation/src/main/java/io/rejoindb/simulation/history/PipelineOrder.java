@@ -1,0 +1,75 @@
+package io.rejoindb.simulation.history;
+
+import io.rejoindb.simulation.kernel.Violation;
+import org.jspecify.annotations.Nullable;
+
+/** The order that docs/commands.md promises among the operations of one connection. */
+final class PipelineOrder {
+  private PipelineOrder() {}
+
+  /** Checks a write that is about to be added to {@code path}. */
+  static void checkWrite(CommittedPath path, Operation write) {
+    for (Operation later : write.connection.listSuccessors(write)) {
+      Step step = findEffectiveStep(path, later);
+      if (step != null && path.isOwnStep(step)) {
+        throw new Violation("PipelinesKeepTheirOrder", write + " takes effect after " + later);
+      }
+    }
+    write.connection.listPredecessors(write).forEach(earlier -> checkNoHole(path, earlier, write));
+  }
+
+  /** Checks the committed writes behind an operation that has just been refused. */
+  static void checkRefusal(CommittedPath path, Operation refused) {
+    for (Operation later : refused.connection.listSuccessors(refused)) {
+      if (path.findExecution(later) != null) {
+        checkNoHole(path, refused, later);
+      }
+    }
+  }
+
+  private static void checkNoHole(CommittedPath path, Operation earlier, Operation committed) {
+    // A redirection stops only the writes that the server has received by then.
+    boolean mayBeRedirected =
+        !earlier.pipeline.arrivesAtOnce()
+            && (earlier.reply == null || earlier.getErrorCode().equals("MOVED"));
+    if (earlier.content.isWrite()
+        && !earlier.connection.hasIndependentWrites
+        && earlier.pipeline.equals(committed.pipeline)
+        && !mayBeRedirected
+        && earlier.executions.stream()
+            .noneMatch(step -> path.containsStep(step) || !path.isOwnStep(step))) {
+      throw new Violation(
+          "PipelinesHaveNoHoles",
+          committed + " commits without " + earlier + ", which got " + earlier.reply);
+    }
+  }
+
+  /** Returns the least depth that {@code read} may observe. */
+  static int findMinDepth(CommittedPath path, Operation read) {
+    int depth = path.findDepthAtSending(read);
+    for (Operation earlier : read.connection.listPredecessors(read)) {
+      Step step = findEffectiveStep(path, earlier);
+      depth = step == null ? depth : Math.max(depth, step.depth);
+    }
+    return depth;
+  }
+
+  /** Returns the greatest depth that {@code read} may observe. */
+  static int findMaxDepth(CommittedPath path, Operation read) {
+    int depth = path.getLastStep().depth;
+    for (Operation later : read.connection.listSuccessors(read)) {
+      Step step = findEffectiveStep(path, later);
+      depth = step == null || !path.isOwnStep(step) ? depth : Math.min(depth, step.depth - 1);
+    }
+    return depth;
+  }
+
+  private static @Nullable Step findEffectiveStep(CommittedPath path, Operation operation) {
+    Step observed = operation.observedStep;
+    if (observed != null) {
+      return path.containsStep(observed) ? observed : null;
+    }
+    Step execution = path.findExecution(operation);
+    return execution != null && execution.isWrite() ? execution : null;
+  }
+}

@@ -1,0 +1,142 @@
+package io.rejoindb.simulation.history;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
+import io.rejoindb.simulation.host.ProcessClocks;
+import io.rejoindb.simulation.kernel.Violation;
+import io.rejoindb.simulation.model.ModelExecution;
+import io.rejoindb.simulation.model.ModelState;
+import io.rejoindb.simulation.model.ReplyPattern;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs operations in the model. */
+final class StepEvaluator {
+  /** A leader may use its own clock if that is behind by less than this. */
+  private static final long OWN_CLOCK_TOLERANCE_MILLIS = 50;
+
+  private final long tokenWindowMillis;
+
+  /** The steps in which each token was used for the first time, or again after its window. */
+  private final Map<String, List<Step>> firstUsesByToken = new HashMap<>();
+
+  private long clockToleranceMillis = 1;
+
+  StepEvaluator(Duration tokenWindow) {
+    tokenWindowMillis = tokenWindow.toMillis();
+  }
+
+  /** Allows for the errors of a leader's clock that it had no means to notice. */
+  void tolerateClockError(ProcessClocks clocks) {
+    clockToleranceMillis =
+        Math.max(
+            clockToleranceMillis, Math.ceilDiv(clocks.getUndetectableError(), MILLISECOND) + 1);
+  }
+
+  /** Computes the result of {@code step}, whose parent is the last step of {@code path}. */
+  void evaluateStep(CommittedPath path, Step step) {
+    ModelState state = path.getLastStep().getState();
+    Step.Execution execution = step.execution;
+    if (execution == null) {
+      if (step.clockMillis > step.proposalTimeMillis + clockToleranceMillis) {
+        throw new Violation(
+            "KeysNeverExpireEarly",
+            "an entry of " + step.proposalTimeMillis + " logs the time " + step.clockMillis);
+      }
+      step.setResult(state.expireKeys(step.clockMillis), ReplyPattern.NULL);
+      return;
+    }
+    Operation operation = execution.operation();
+    // EXEC may abort needlessly, so the leader's choice is taken as given.
+    if (execution.isSnapshotRead()
+        || (!operation.watches.isEmpty() && execution.reply().equals(Reply.NULL_ARRAY))) {
+      step.setResult(state, ReplyPattern.NULL);
+      return;
+    }
+    if (hasWatchedKeyChanged(path, operation, state)) {
+      throw new Violation(
+          "WatchedKeysAreUnchanged",
+          operation + " commits after a change to a key of " + operation.watches);
+    }
+    if (operation.content.isCommand("RJ.ONCE")) {
+      state = forgetAgedToken(path, step, state);
+    }
+    ModelExecution model = createModel(state, step, operation);
+    ReplyPattern reply = executeOperation(model, operation);
+    step.setResult(model.getState(), reply);
+  }
+
+  /**
+   * Returns the reply of {@code operation} in {@code state}, or null unless it only reads there.
+   */
+  @Nullable ReplyPattern evaluateRead(
+      CommittedPath path, Step step, ModelState state, Operation operation) {
+    ModelExecution model = createModel(state, step, operation);
+    ReplyPattern reply = executeOperation(model, operation);
+    return model.getState().equals(state) && !hasWatchedKeyChanged(path, operation, state)
+        ? reply
+        : null;
+  }
+
+  private ModelExecution createModel(ModelState state, Step step, Operation operation) {
+    long minTimeMillis =
+        operation.pipeline.sendTimeMillis() - clockToleranceMillis - OWN_CLOCK_TOLERANCE_MILLIS;
+    return new ModelExecution(state, step.clockMillis, minTimeMillis);
+  }
+
+  /**
+   * After the window, a token may or may not be known. Clients that retry so late end their command
+   * with a new version, so the leader's reply tells which.
+   */
+  private ModelState forgetAgedToken(CommittedPath path, Step step, ModelState state) {
+    String token = requireNonNull(step.execution).operation().content.commands().getFirst().get(2);
+    List<Step> firstUses = firstUsesByToken.computeIfAbsent(token, _ -> new ArrayList<>());
+    Step firstUse =
+        firstUses.reversed().stream().filter(path::containsStep).findFirst().orElse(null);
+    boolean isForgotten =
+        firstUse != null
+            && step.proposalTimeMillis - firstUse.proposalTimeMillis + clockToleranceMillis
+                >= tokenWindowMillis
+            && !Arrays.equals(encodeReply(step), encodeReply(firstUse));
+    if (firstUse == null || isForgotten) {
+      firstUses.add(step);
+    }
+    return isForgotten ? state.forgetToken(token) : state;
+  }
+
+  private static byte[] encodeReply(Step step) {
+    return RespEncoder.encodeToBytes(requireNonNull(step.execution).reply(), RespVersion.RESP3);
+  }
+
+  private static ReplyPattern executeOperation(ModelExecution model, Operation operation) {
+    List<ReplyPattern> replies =
+        operation.content.commands().stream().map(model::executeCommand).toList();
+    return operation.content.isTransaction()
+        ? new ReplyPattern.Elements(replies)
+        : replies.getFirst();
+  }
+
+  private static boolean hasWatchedKeyChanged(
+      CommittedPath path, Operation transaction, ModelState state) {
+    for (Operation watch : transaction.watches) {
+      Step step = path.findExecution(watch);
+      if (step != null
+          && path.isOwnStep(step)
+          && watch.content.commands().getFirst().stream()
+              .skip(1)
+              .anyMatch(key -> state.hasChangedSince(step.getState(), key))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

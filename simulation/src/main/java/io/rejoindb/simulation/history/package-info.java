@@ -1,0 +1,2 @@
+/** Checks what clients send and receive against the model. */
+package io.rejoindb.simulation.history;

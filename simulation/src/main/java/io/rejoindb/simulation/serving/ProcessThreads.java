@@ -1,0 +1,102 @@
+package io.rejoindb.simulation.serving;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.records.serving.Workers;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the event loops and the workers of one process run. */
+final class ProcessThreads implements Workers {
+  private static final long MAX_WAKE_UP_DELAY = 50 * MICROSECOND;
+  private static final long MAX_STALL = 60 * MILLISECOND;
+
+  /** Passes on a worker between two readings of the clock, so that its reads count as slow. */
+  private static final long MAX_WORKER_STEP = 100 * MICROSECOND;
+
+  private final Environment environment;
+  private final ReplicaProcess process;
+  private final SeededRandom random;
+  private final double stallProbability;
+
+  /** The event loop or the {@link Worker} that is running, or null for any other thread. */
+  private @Nullable Object currentThread;
+
+  private static final class Worker {
+    long elapsedTime;
+  }
+
+  ProcessThreads(
+      Environment environment,
+      ReplicaProcess process,
+      SeededRandom random,
+      double stallProbability) {
+    this.environment = environment;
+    this.process = process;
+    this.random = random;
+    this.stallProbability = stallProbability;
+  }
+
+  SimulatedEventLoop createEventLoop() {
+    return new SimulatedEventLoop(this, process, random);
+  }
+
+  @Override
+  public void executeTask(Pool pool, Runnable task) {
+    environment.counters().increment(pool);
+    scheduleTask(() -> runOnThread(new Worker(), task));
+  }
+
+  /** Runs {@code task} once its thread has woken up. */
+  void scheduleTask(Runnable task) {
+    process.schedule(
+        random.nextLong(random.drawChance(stallProbability) ? MAX_STALL : MAX_WAKE_UP_DELAY), task);
+  }
+
+  /** Runs {@code submission} now, or on a worker only after the time that its task has taken. */
+  void submitFromCurrentThread(Runnable submission) {
+    if (currentThread instanceof Worker) {
+      scheduleTask(submission);
+    } else {
+      submission.run();
+    }
+  }
+
+  void runOnThread(@Nullable Object thread, Runnable task) {
+    Object previousThread = currentThread;
+    currentThread = thread;
+    task.run();
+    currentThread = previousThread;
+  }
+
+  boolean isCurrentThread(Object thread) {
+    return thread.equals(currentThread);
+  }
+
+  long readClock() {
+    if (currentThread instanceof Worker worker) {
+      worker.elapsedTime += random.nextLong(MAX_WORKER_STEP);
+      return process.readClock() + worker.elapsedTime;
+    }
+    return process.readClock();
+  }
+
+  /** Ends the run from outside the present task, whose callers may catch anything. */
+  void reportFailure(Throwable failure) {
+    environment
+        .loop()
+        .schedule(
+            0,
+            () -> {
+              if (failure instanceof Error error) {
+                throw error;
+              }
+              throw failure instanceof RuntimeException exception
+                  ? exception
+                  : new IllegalStateException(failure);
+            });
+  }
+}

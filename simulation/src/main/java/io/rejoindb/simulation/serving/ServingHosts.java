@@ -1,0 +1,90 @@
+package io.rejoindb.simulation.serving;
+
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.host.Cluster;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Gives a process its {@link ServingHost} when it first serves or gets a connection. */
+public final class ServingHosts implements Observer {
+  /** Sees what the request paths do that does not cross the ports of a core. */
+  public interface Listener {
+    void onEntryProposed(ProposedEntry entry);
+
+    void onTimeRead(CoreHost core, AgreedTime time);
+  }
+
+  private final Cluster cluster;
+  private final ServingSettings settings;
+  private final Listener listener;
+  private final Map<ReplicaProcess, ServingHost> hosts = new LinkedHashMap<>();
+
+  public ServingHosts(Cluster cluster, ServingSettings settings, Listener listener) {
+    this.cluster = cluster;
+    this.settings = settings;
+    this.listener = listener;
+  }
+
+  /** Returns the host of {@code process}, which must be a running data member. */
+  public ServingHost getHost(ReplicaProcess process) {
+    return hosts.computeIfAbsent(
+        process,
+        _ -> {
+          ServingHost host = new ServingHost(cluster, process, settings, listener);
+          CoreHost core = process.getCore();
+          host.setLeader(core == null ? null : core.getLeader());
+          return host;
+        });
+  }
+
+  public List<ServingHost> listHosts() {
+    return List.copyOf(hosts.values());
+  }
+
+  @Override
+  public void onServingStarted(CoreHost core, ServingSession session) {
+    getHost(core.getProcess()).startServing(core, session);
+  }
+
+  @Override
+  public void onServingStopped(CoreHost core) {
+    notifyHost(core, host -> host.stopServing(core));
+  }
+
+  @Override
+  public void onLeaderChanged(CoreHost core) {
+    notifyHost(core, host -> host.setLeader(core.getLeader()));
+  }
+
+  @Override
+  public void onStoreChanged(CoreHost core, HistoryId history, LogIndex index, long digest) {
+    notifyHost(core, ServingHost::onApplied);
+  }
+
+  @Override
+  public void onShutdownStarted(CoreHost core, long gracePeriod) {
+    notifyHost(core, host -> host.drainConnections(gracePeriod / 2));
+  }
+
+  @Override
+  public void onProcessExited(ReplicaProcess process, ExitCause cause) {
+    hosts.remove(process);
+  }
+
+  private void notifyHost(CoreHost core, Consumer<ServingHost> notification) {
+    ServingHost host = hosts.get(core.getProcess());
+    if (host != null && core.getIdentity().volumeUse() != VolumeUse.DONOR) {
+      notification.accept(host);
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package io.rejoindb.simulation.serving;
+
+/** Paths of the request path that a run reached, apart from the tasks of each worker pool. */
+public enum ServingPath {
+  APPLIED_DURING_READ,
+  FORK_ONLY_READ,
+  CONNECTION_EVICTED,
+  CHUNKS_MIGRATED
+}
