@@ -1,6 +1,8 @@
 package io.rejoindb.storage;
 
+import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -38,6 +40,19 @@ record DataDirectory(Disk disk, String path) {
   }
 
   /**
+   * Restarts {@code log} at {@code applied} if a leader flushed its store and ended before it had
+   * synced those entries. The volume then equals one that has installed a snapshot. State and log
+   * are written in order, so {@code state} still has that leader's term and its vote for itself.
+   */
+  static void alignLog(LogReader log, AppliedState applied, DurableState state) throws IOException {
+    LogPosition position = applied.position();
+    if (position.index().isAfter(log.getRange().lastIndex())
+        && state.hasOwnVoteIn(position.term())) {
+      log.restartAt(position);
+    }
+  }
+
+  /**
    * Checks that {@code log} continues from {@code applied}, reads and verifies every entry that is
    * still to be applied, and returns what the core needs to know.
    */
@@ -54,7 +69,7 @@ record DataDirectory(Disk disk, String path) {
   private static LogSummary createSummary(
       LogReader log, AppliedState applied, MembershipReader reader) throws IOException {
     LogRange range = log.getRange();
-    // Only durable entries are applied and only flushed ones compacted, so no crash explains this.
+    // Only flushed entries are compacted, so after alignLog no crash explains this.
     if (!range.contains(applied.position())) {
       throw new CorruptDataException(
           "the store is at "

@@ -52,6 +52,7 @@ public final class DonorVolume implements ImageProvider {
     DataDirectory directory = new DataDirectory(disk, identity.getDataDirectory());
     LogReader log = LogReader.openReadOnly(disk, directory.getLogPath(), options.log());
     AppliedState applied = stores.verify(disk, directory.findStorePath());
+    DataDirectory.alignLog(log, applied, identity.state());
     return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
   }
 

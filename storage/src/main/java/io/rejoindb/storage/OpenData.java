@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
@@ -19,6 +20,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
   /** Opens both, or leaves neither open. The log is opened on {@code executor}. */
   static OpenData open(
       DataDirectory directory,
+      DurableState state,
       StateStore.Factory stores,
       LogOptions options,
       long saltSeed,
@@ -34,6 +36,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       }
       store = openStore(directory, stores);
       Log log = joinLog(openedLog);
+      DataDirectory.alignLog(log, store.getAppliedState(), state);
       if (store instanceof DiscardedStore) {
         // The process that discarded the store may have died before it compacted the log.
         log.reclaimSpace(store.getFlushedIndex());

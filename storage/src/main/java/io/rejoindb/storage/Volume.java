@@ -164,7 +164,10 @@ public final class Volume implements ImageProvider, Closeable {
     return data.log().readEntries(firstIndex, lastIndex, maxByteCount);
   }
 
-  /** Applies committed entries that are durable in this log. */
+  /**
+   * Applies committed entries. Only those of a term that this process leads may precede their
+   * append.
+   */
   public void applyEntries(List<LogEntry> entries) throws IOException {
     data.store().apply(entries);
   }
@@ -384,6 +387,7 @@ public final class Volume implements ImageProvider, Closeable {
     public OpenData open(String path) throws IOException {
       return OpenData.open(
           new DataDirectory(disk, path),
+          getState(),
           stores,
           options.log(),
           nextSaltSeed.incrementAndGet(),

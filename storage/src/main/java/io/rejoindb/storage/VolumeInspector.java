@@ -78,16 +78,17 @@ public final class VolumeInspector {
     if (identity.dataCreated() && group == null) {
       states.putAll(WitnessVolume.readStates(disk, identity, options));
     } else if (identity.dataCreated()) {
-      inspectData(new DataDirectory(disk, identity.getDataDirectory()));
+      inspectData(new DataDirectory(disk, identity.getDataDirectory()), identity.state());
     }
   }
 
-  private void inspectData(DataDirectory directory) throws IOException {
+  private void inspectData(DataDirectory directory, DurableState state) throws IOException {
     runCheck(() -> applied = stores.verify(disk, directory.findStorePath()));
     LogReader reader = LogReader.openReadOnly(disk, directory.getLogPath(), options.log());
     log = reader;
     runCheck(() -> reader.scanEntries(reader.getRange().base().index().next(), _ -> {}));
     if (applied != null) {
+      DataDirectory.alignLog(reader, applied, state);
       List<MembershipEntry> memberships = DataDirectory.summarize(reader, applied).memberships();
       membership = memberships.isEmpty() ? null : memberships.getLast();
     }

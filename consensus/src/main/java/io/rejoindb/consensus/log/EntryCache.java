@@ -16,6 +16,10 @@ final class EntryCache {
     return byteCount;
   }
 
+  boolean contains(LogIndex index) {
+    return entries.containsKey(index);
+  }
+
   void add(LogEntry entry) {
     entries.put(entry.index(), entry);
     byteCount += entry.estimateByteCount();

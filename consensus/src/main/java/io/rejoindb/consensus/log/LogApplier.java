@@ -5,10 +5,14 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import java.util.List;
 
-/** Feeds the state machine with entries that are committed and on this volume. */
+/**
+ * Feeds the state machine with committed entries. A follower waits until they are on its volume. A
+ * leader does not, so that no request waits for its disk.
+ */
 public final class LogApplier {
   private static final int MAX_BATCH_BYTE_COUNT = 2 << 20;
   private static final int MAX_PENDING_BATCH_COUNT = 8;
@@ -17,6 +21,7 @@ public final class LogApplier {
   private static final int MAX_DEFERRED_ENTRY_COUNT = 16;
   private static final int MAX_DEFERRED_BYTE_COUNT = 256 << 10;
 
+  private final ReplicaState state;
   private final Timers timers;
   private final ReplicaStorage storage;
   private final ReplicatedLog log;
@@ -28,7 +33,12 @@ public final class LogApplier {
   private long installCount;
 
   public LogApplier(
-      Timers timers, ReplicaStorage storage, ReplicatedLog log, LogIndex appliedIndex) {
+      ReplicaState state,
+      Timers timers,
+      ReplicaStorage storage,
+      ReplicatedLog log,
+      LogIndex appliedIndex) {
+    this.state = state;
     this.timers = timers;
     this.storage = storage;
     this.log = log;
@@ -86,7 +96,12 @@ public final class LogApplier {
   }
 
   private LogIndex getLastApplicableIndex() {
-    return log.hasStore() ? log.getCommitIndex().min(log.getDurableIndex()) : submittedIndex;
+    if (!log.hasStore()) {
+      return submittedIndex;
+    }
+    // Only a leader has no truncation pending, and so a volume whose log is a prefix of its own.
+    boolean mayPrecedeSync = state.isLeader() && !log.isCacheFull();
+    return mayPrecedeSync ? log.getCommitIndex() : log.getCommitIndex().min(log.getDurableIndex());
   }
 
   private void readBatch(LogIndex lastIndex) {

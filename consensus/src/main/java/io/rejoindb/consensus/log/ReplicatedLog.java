@@ -209,6 +209,11 @@ public final class ReplicatedLog implements LogView {
     return from.max(to);
   }
 
+  /** Returns whether entries that await their sync fill the cache. */
+  boolean isCacheFull() {
+    return cache.getByteCount() > MAX_CACHED_BYTE_COUNT && !cache.contains(durableIndex);
+  }
+
   long getCachedByteCount() {
     return cache.getByteCount();
   }

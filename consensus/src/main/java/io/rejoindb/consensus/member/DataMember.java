@@ -64,7 +64,7 @@ public final class DataMember implements MemberBehavior {
     this.timers = shared.timers();
     this.log = log;
     this.admissionState = admissionState;
-    applier = new LogApplier(timers, shared.ports().storage(), log, log.getCommitIndex());
+    applier = new LogApplier(state, timers, shared.ports().storage(), log, log.getCommitIndex());
     clock = new LocalClock(state, timers, shared.ports().listener(), shared.ports().wallClock());
     leadership =
         new Leadership(

@@ -32,6 +32,13 @@ public record DurableState(
     generations = List.copyOf(generations);
   }
 
+  /** Returns whether the latest generation has voted for itself in {@code votedTerm}. */
+  public boolean hasOwnVoteIn(Term votedTerm) {
+    return term.equals(votedTerm)
+        && !generations.isEmpty()
+        && generations.getLast().equals(votedFor);
+  }
+
   /** Appends {@code id} to the generation list. */
   public DurableState withNewGeneration(GenerationId id) {
     List<GenerationId> extended = new ArrayList<>(generations);

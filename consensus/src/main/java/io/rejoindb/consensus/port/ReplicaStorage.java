@@ -41,7 +41,10 @@ public interface ReplicaStorage {
   void readEntries(
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead);
 
-  /** Applies committed, durable entries to the state machine. Calls complete in order. */
+  /**
+   * Applies committed entries to the state machine. Calls complete in order. A leader's entries of
+   * its own term may still await their sync.
+   */
   void applyEntries(List<LogEntry> entries, Runnable onApplied);
 
   /**

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 public final class Device {
   private final DirectoryInode root;
   private boolean full;
+  private boolean bitFlipped;
   private long storeCapacityBytes = Long.MAX_VALUE;
 
   /** Creates an empty device. */
@@ -27,7 +28,9 @@ public final class Device {
 
   /** Returns an atomic copy, in which the same changes are still unsynced. */
   public Device copy() {
-    return new Device(root.copy(new IdentityHashMap<>()));
+    Device copy = new Device(root.copy(new IdentityHashMap<>()));
+    copy.bitFlipped = bitFlipped;
+    return copy;
   }
 
   /** Drops or tears unsynced data and directory entries, and returns whether any were lost. */
@@ -44,6 +47,7 @@ public final class Device {
     }
     var file = random.drawElement(List.copyOf(files.entrySet()));
     file.getValue().flipBit(random);
+    bitFlipped = true;
     return Optional.of(file.getKey());
   }
 
@@ -66,6 +70,10 @@ public final class Device {
     return storeCapacityBytes == Long.MAX_VALUE
         ? Long.MAX_VALUE
         : Math.max(0, storeCapacityBytes - sumStoreBytes());
+  }
+
+  public boolean hasFlippedBit() {
+    return bitFlipped;
   }
 
   public boolean isFull() {

@@ -32,6 +32,7 @@ public final class FaultInjector implements Observer {
   private final ProcessFaults processFaults;
   private final NetworkFaults networkFaults;
   private final VolumeFaults volumeFaults;
+  private final SlownessFaults slownessFaults;
   private final OperatorFaults operatorFaults;
   private final CompoundFaults compoundFaults;
   private int remainingTimedCount;
@@ -47,6 +48,7 @@ public final class FaultInjector implements Observer {
     this.supervisor = new Supervisor(context);
     this.processFaults = new ProcessFaults(context, supervisor);
     this.networkFaults = new NetworkFaults(context);
+    this.slownessFaults = new SlownessFaults(context, processFaults);
     this.volumeFaults = new VolumeFaults(context, supervisor, processFaults, networkFaults);
     this.compoundFaults = new CompoundFaults(context, supervisor, processFaults, networkFaults);
     this.operatorFaults = new OperatorFaults(context, supervisor, processFaults);
@@ -193,6 +195,7 @@ public final class FaultInjector implements Observer {
       case SMALL_DISK -> volumeFaults.shrinkDisk(target);
       case FULL_DISK -> volumeFaults.fillDisk(target);
       case HUNG_DISK -> volumeFaults.hangDisk(target);
+      case SLOW_DISK -> slownessFaults.slowDisk(target);
       case ISOLATE -> networkFaults.isolate(target);
       case PARTITION -> networkFaults.isolateWithOthers(target, context.drawDuration());
       case ONE_WAY_PARTITION -> networkFaults.cutOneWay(target);

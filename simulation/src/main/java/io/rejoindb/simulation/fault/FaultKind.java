@@ -36,6 +36,8 @@ public enum FaultKind {
   /** A member falls behind on a disk that has no room for a snapshot beside its store. */
   SMALL_DISK(4),
   HUNG_DISK(1),
+  /** Syncs of the log are slow. Meanwhile the store flushes, and the process may then crash. */
+  SLOW_DISK(4),
 
   ISOLATE(4),
   PARTITION(5),

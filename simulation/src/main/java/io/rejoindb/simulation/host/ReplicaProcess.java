@@ -38,6 +38,7 @@ public final class ReplicaProcess {
   private long verificationTime;
   private boolean paused;
   private boolean diskHung;
+  private long syncDelay;
   private boolean exited;
 
   ReplicaProcess(
@@ -143,6 +144,15 @@ public final class ReplicaProcess {
     if (paused) {
       clocks.stepMonotonic(-duration);
     }
+  }
+
+  /** Delays each write to the log or the identity by {@code delay}. The store is not affected. */
+  public void setSyncDelay(long delay) {
+    syncDelay = delay;
+  }
+
+  long getSyncDelay() {
+    return syncDelay;
   }
 
   public void setDiskHung(boolean diskHung) {

@@ -2,15 +2,18 @@ package io.rejoindb.simulation.host;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /** Stands for one storage thread. It runs requests in order, and repeats one on a full disk. */
 final class RequestQueue {
   private final Cluster cluster;
   private final CoreHost core;
+  private final LongSupplier extraLatency;
   private final Queue<DiskAction> requests = new ArrayDeque<>();
   private boolean scheduled;
 
-  RequestQueue(Cluster cluster, CoreHost core) {
+  RequestQueue(Cluster cluster, CoreHost core, LongSupplier extraLatency) {
+    this.extraLatency = extraLatency;
     this.cluster = cluster;
     this.core = core;
   }
@@ -65,6 +68,7 @@ final class RequestQueue {
   /** Mostly a small part of the maximum, so that requests overtake messages and vice versa. */
   private long drawLatency() {
     var random = cluster.getEnvironment().random();
-    return random.nextLong(cluster.getSettings().maxDiskLatency()) >> random.nextInt(4);
+    return (random.nextLong(cluster.getSettings().maxDiskLatency()) >> random.nextInt(4))
+        + extraLatency.getAsLong();
   }
 }

@@ -43,9 +43,9 @@ public final class SimulatedStorage implements ReplicaStorage {
     this.cluster = cluster;
     this.core = core;
     this.access = access;
-    this.writes = new RequestQueue(cluster, core);
-    this.applies = new RequestQueue(cluster, core);
-    this.background = new RequestQueue(cluster, core);
+    this.writes = new RequestQueue(cluster, core, core.getProcess()::getSyncDelay);
+    this.applies = new RequestQueue(cluster, core, () -> 0);
+    this.background = new RequestQueue(cluster, core, () -> 0);
     this.durableState = access.getState();
     this.history = durableState.history();
     this.durableIndex = access.getLogSummary().lastIndex();
@@ -65,8 +65,27 @@ public final class SimulatedStorage implements ReplicaStorage {
     return durableIndex;
   }
 
+  public boolean hasFoundCorruption() {
+    return access.hasFoundCorruption();
+  }
+
   public boolean hasStore() {
     return access.getLogSummary().hasStore();
+  }
+
+  /** Flushes the store, as a full memtable does at any time. */
+  public void flushStore() {
+    if (access instanceof VolumeAccess.Data data) {
+      applies.submit(() -> {
+        if (hasStore()) {
+          HashChainStore store = data.stores().getCurrent();
+          store.requestFlush();
+          if (store.getFlushedIndex().isAfter(durableIndex)) {
+            cluster.getEnvironment().counters().increment(RarePath.STORE_FLUSHED_AHEAD_OF_LOG);
+          }
+        }
+      });
+    }
   }
 
   /** Keeps the store from flushing, so that a restart takes it back to its last flush. */

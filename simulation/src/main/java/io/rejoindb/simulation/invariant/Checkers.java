@@ -43,6 +43,7 @@ public record Checkers(
     cluster.addObserver(new NoSecondBootstrap());
     if (scope == Scope.ALL) {
       cluster.addObserver(new PromisesAreDurable());
+      cluster.addObserver(new CrashesCorruptNothing());
       cluster.addObserver(provenReplicas);
       committedLog.addListener(provenReplicas);
       committedLog.addListener(new MembershipMovesOneStep());

@@ -59,6 +59,7 @@ public enum Scenario {
   READ_FROM_DEPOSED_LEADER(5, 0, QuorumScenarios::readFromDeposedLeader),
   READ_FROM_THREE_WITHOUT_WITNESS(5, 1, QuorumScenarios::readFromThreeWithoutWitness),
   WAKE_THREE_ZOMBIES(5, 0, QuorumScenarios::wakeThreeZombies),
+  FLUSH_STORE_AHEAD_OF_LOG(3, 0, SlowLeaderScenarios::flushStoreAheadOfLog),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),

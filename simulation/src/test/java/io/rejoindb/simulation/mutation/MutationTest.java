@@ -129,6 +129,17 @@ class MutationTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "storage.DataDirectory, log.restartAt(position);, ''",
+    "consensus.log.LogApplier, state.isLeader() &&, ''",
+  })
+  void storeThatIsAheadOfItsLogAfterACrashIsDetected(
+      String className, String original, String replacement) throws Exception {
+    assertRandomFaultsBreak(
+        List.of(new Patch(className, original, replacement)), "CrashesCorruptNothing");
+  }
+
   @Test
   void patchThatNoLongerAppliesFails() {
     Patch outdated = new Patch("consensus.Replica", "no such statement;", "");

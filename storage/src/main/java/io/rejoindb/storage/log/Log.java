@@ -100,14 +100,23 @@ public final class Log extends LogReader implements Closeable {
     int batchBytes = writer.computeBatchBytes(batch);
     long offset = writer.getOffset();
     if (replacesSuffix || offset + batchBytes > writer.getSizeBytes()) {
-      SegmentWriter previous = writer;
-      startSegment(pool.takeSpare().withBufferOf(previous), firstIndex, entries);
-      previous.close();
+      switchSegment(firstIndex, entries);
     } else {
       writer.append(batch, batchBytes);
       batchOffsets.record(writer.getId(), entries, offset);
       publishEntries(entries);
     }
+  }
+
+  /** Atomically and durably empties the log. No other thread may use it meanwhile. */
+  @Override
+  public void restartAt(LogPosition base) throws IOException {
+    compact(base.index(), 0); // On a full disk, the new segment reuses one of these files.
+    List<Segment> replaced = layout.segments();
+    super.restartAt(base);
+    memberships = new MembershipIndex(base.index().next(), List.of());
+    switchSegment(base.index().next(), List.of());
+    releaseSegments(replaced);
   }
 
   /**
@@ -214,6 +223,12 @@ public final class Log extends LogReader implements Closeable {
     long targetBytes = Long.highestOneBit(logBytes / SEGMENT_GROWTH_DIVISOR);
     return options.alignToBlock(
         Math.clamp(targetBytes, options.minSegmentBytes(), options.maxSegmentBytes()));
+  }
+
+  private void switchSegment(LogIndex firstIndex, List<LogEntry> entries) throws IOException {
+    SegmentWriter previous = writer;
+    startSegment(pool.takeSpare().withBufferOf(previous), firstIndex, entries);
+    previous.close();
   }
 
   private void startSegment(SegmentWriter next, LogIndex firstIndex, List<LogEntry> entries)

@@ -2,6 +2,7 @@ package io.rejoindb.storage.log;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
@@ -40,6 +41,11 @@ public sealed class LogReader permits Log {
   /** Returns the positions of the durable entries. */
   public LogRange getRange() {
     return layout.range();
+  }
+
+  /** Makes this an empty log that starts after {@code base}. A reader modifies no file. */
+  public void restartAt(LogPosition base) throws IOException {
+    layout = new LogLayout(LogRange.createEmpty(base), List.of());
   }
 
   /** Returns the size of the segments that hold the entries from {@code firstIndex} on. */
