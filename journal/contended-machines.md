@@ -1,5 +1,7 @@
 # Leaders on contended machines
 
+[Measured latencies](leader-health.md) have since replaced this signal.
+
 ## Problem
 
 In a steady run of 18 groups on 32 VMs, the median group's write p99 was 21 ms and the site's 63 ms. One group had 159 ms and

@@ -1,6 +1,7 @@
 /*
  * Preloaded into replicas by SyncFaults. In the directory $SYNC_FAULTS_DIRECTORY, the file PID.hang
- * blocks that process's fsync and fdatasync calls, and PID.fail makes them fail with EIO.
+ * blocks that process's fsync and fdatasync calls, PID.slow adds 500 ms to each, and PID.fail
+ * makes them fail with EIO.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -20,6 +21,9 @@ static bool has_fault(const char *kind) {
 static int sync_file(long system_call, int descriptor) {
   while (has_fault("hang")) {
     usleep(10000);
+  }
+  if (has_fault("slow")) {
+    usleep(500000);
   }
   if (has_fault("fail")) {
     errno = EIO;

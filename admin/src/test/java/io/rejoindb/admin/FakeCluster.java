@@ -239,7 +239,8 @@ public final class FakeCluster implements ProcessGateway {
         null,
         followers,
         process.obstacle,
-        process.clockSkewMicros);
+        process.clockSkewMicros,
+        List.of());
   }
 
   private static FollowerStatus createFollower(FakeProcess process) {

@@ -182,7 +182,8 @@ public final class Replica {
           member.getLeaderHint(),
           List.of(),
           null,
-          null);
+          null,
+          List.of());
     }
     return new ReplicaStatus(
         report,
@@ -193,7 +194,8 @@ public final class Replica {
         member.getLeaderHint(),
         data.leadership.describeFollowers(),
         data.coordinator.getObstacle(),
-        data.clock.getSkewMicros());
+        data.clock.getSkewMicros(),
+        data.health.describeMembers());
   }
 
   /** Returns whether stalls, a slow leader or a recent recovery suggest that CPU time is scarce. */

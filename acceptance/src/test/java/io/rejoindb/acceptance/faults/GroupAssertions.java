@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks that the fault tests share. */
 final class GroupAssertions {
@@ -74,6 +77,14 @@ final class GroupAssertions {
   static void waitForReason(LocalCluster cluster, MemberName member, String text) {
     cluster.waitUntil(
         GROUP, status -> status.findMember(member).orElseThrow().reason().contains(text));
+  }
+
+  /** Returns the status of the core of {@code member}, if that answers. */
+  static Optional<ReplicaStatus> findStatus(LocalCluster cluster, MemberName member) {
+    return cluster.getAdmin().observeGroup(GROUP).getResponders().stream()
+        .filter(responder -> responder.name().equals(member))
+        .map(GroupView.Responder::core)
+        .findFirst();
   }
 
   static void moveLeaderTo(LocalCluster cluster, MemberName member) {

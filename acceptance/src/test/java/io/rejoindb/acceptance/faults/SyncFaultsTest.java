@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.SyncFaults;
 import io.rejoindb.client.Commands;
 import io.rejoindb.testbed.cluster.LocalCluster;
@@ -56,6 +57,23 @@ class SyncFaultsTest {
     faults.unblockSyncs(leader);
     cluster.waitUntilHealthy();
     moveLeaderTo(cluster, leader.getName());
+    load.verify();
+  }
+
+  @Test
+  void leaderWithSlowSyncsIsReplacedAndReportsWhy() throws Exception {
+    ServerProcess leader = cluster.getProcess(cluster.waitForLeader(GROUP));
+    faults.slowSyncs(leader);
+
+    waitForOtherLeader(cluster, leader.getName());
+    Conditions.waitUntil(
+        "the slow syncs to be reported",
+        () ->
+            GroupAssertions.findStatus(cluster, leader.getName()).stream()
+                .flatMap(status -> status.health().stream())
+                .anyMatch(member ->
+                    member.peer().name().equals(leader.getName())
+                        && String.valueOf(member.degradedReason()).startsWith("its syncs take")));
     load.verify();
   }
 

@@ -23,6 +23,8 @@ import io.rejoindb.consensus.message.Message.Announcement;
 import io.rejoindb.consensus.message.Message.Append;
 import io.rejoindb.consensus.message.Message.AppendResponse;
 import io.rejoindb.consensus.message.Message.Mismatch;
+import io.rejoindb.consensus.message.Message.Ping;
+import io.rejoindb.consensus.message.Message.Pong;
 import io.rejoindb.consensus.message.Message.Prepare;
 import io.rejoindb.consensus.message.Message.Probe;
 import io.rejoindb.consensus.message.Message.Promise;
@@ -32,6 +34,7 @@ import io.rejoindb.consensus.message.Message.TimeoutNow;
 import io.rejoindb.consensus.message.Message.VoteRequest;
 import io.rejoindb.consensus.message.Message.VoteResponse;
 import io.rejoindb.consensus.message.Message.WitnessUpdate;
+import io.rejoindb.consensus.model.Latencies;
 import java.nio.ByteBuffer;
 
 /** Encodes peer messages: the version, the envelope's fields, a type, and the message's fields. */
@@ -50,7 +53,9 @@ public final class MessageCodec {
     APPEND_RESPONSE,
     SNAPSHOT_OFFER,
     PREPARE,
-    PROMISE
+    PROMISE,
+    PING,
+    PONG
   }
 
   private static final Type[] TYPES = Type.values();
@@ -73,6 +78,7 @@ public final class MessageCodec {
           Prepare _,
           Promise _ ->
           PeerProtocol.V1;
+      case Ping _, Pong _ -> PeerProtocol.V2;
     };
   }
 
@@ -184,6 +190,16 @@ public final class MessageCodec {
         writeGenerationId(out, prepare.generation());
         writePosition(out, prepare.lastPosition());
       }
+      case Ping ping -> {
+        out.writeEnum(Type.PING);
+        out.writeLong(ping.sendTime());
+        out.writeLong(ping.retransmissionNanos());
+        writeLatencies(out, ping.latencies());
+      }
+      case Pong pong -> {
+        out.writeEnum(Type.PONG);
+        out.writeLong(pong.sendTime());
+      }
       case Promise promise -> {
         out.writeEnum(Type.PROMISE);
         writeReport(out, promise.report());
@@ -229,6 +245,8 @@ public final class MessageCodec {
       case SNAPSHOT_OFFER -> new SnapshotOffer(readPeer(in), readPosition(in));
       case PREPARE -> new Prepare(readGenerationId(in), readPosition(in));
       case PROMISE -> new Promise(readReport(in));
+      case PING -> new Ping(in.readLong(), in.readLong(), readLatencies(in));
+      case PONG -> new Pong(in.readLong());
     };
   }
 
@@ -239,5 +257,16 @@ public final class MessageCodec {
 
   private static Mismatch readMismatch(Decoder in) {
     return new Mismatch(readIndex(in), readPosition(in));
+  }
+
+  private static void writeLatencies(Encoder out, Latencies latencies) {
+    out.writeLong(latencies.syncNanos());
+    out.writeLong(latencies.roundTripNanos());
+    out.writeLong(latencies.retransmissionNanos());
+    out.writeLong(latencies.schedulingNanos());
+  }
+
+  private static Latencies readLatencies(Decoder in) {
+    return new Latencies(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }
 }

@@ -3,12 +3,14 @@ package io.rejoindb.consensus.election;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import java.util.function.BooleanSupplier;
 
 /** Answers vote requests. Data members and witnesses vote alike. */
 public final class Ballot {
@@ -17,18 +19,21 @@ public final class Ballot {
   private final Messenger messenger;
   private final LogView log;
   private final AdmissionState admissionState;
+  private final BooleanSupplier isLeaderDegraded;
 
   public Ballot(
       ReplicaState state,
       LeaderContact leaderContact,
       Messenger messenger,
       LogView log,
-      AdmissionState admissionState) {
+      AdmissionState admissionState,
+      BooleanSupplier isLeaderDegraded) {
     this.state = state;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
     this.log = log;
     this.admissionState = admissionState;
+    this.isLeaderDegraded = isLeaderDegraded;
   }
 
   /** Answers {@code request}, and returns whether it was granted. */
@@ -39,8 +44,11 @@ public final class Ballot {
     }
     boolean upToDate = !log.getLastPosition().isAfter(request.lastPosition());
     if (request.preVote()) {
-      boolean granted =
-          upToDate && request.term().isAfter(state.getTerm()) && !leaderContact.hasLeader();
+      boolean isLaterTerm = request.term().isAfter(state.getTerm());
+      if (isLaterTerm && leaderContact.isStandby(candidate)) {
+        leaderContact.confirmSilence();
+      }
+      boolean granted = isLaterTerm && supportsElection(candidate, upToDate);
       messenger.send(candidate, new Message.VoteResponse(true, request.term(), granted));
       return granted;
     }
@@ -59,6 +67,21 @@ public final class Ballot {
           }
         });
     return true;
+  }
+
+  /**
+   * The standby may also run against a live leader that is degraded. Its log then trails that
+   * leader's writes, so only the vote compares it. A witness measures nothing, and leaves the
+   * decision to the data voters, of which every quorum has a majority.
+   */
+  private boolean supportsElection(Peer candidate, boolean upToDate) {
+    if (!leaderContact.hasLeader()) {
+      return upToDate;
+    }
+    return leaderContact.isStandby(candidate)
+        && (state.getIdentity().kind() == MemberKind.WITNESS
+            ? upToDate
+            : isLeaderDegraded.getAsBoolean());
   }
 
   private boolean isVoteAvailable(Term term, GenerationId candidate) {

@@ -23,6 +23,7 @@ import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts elections when no leader is heard, and counts their votes. */
@@ -41,6 +42,7 @@ public final class Campaign {
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
   private final CandidateOrder order;
+  private final BooleanSupplier isHandoverOverdue;
   private final Runnable onElected;
 
   /** The members that granted a pre-vote for the next term; null while none is requested. */
@@ -64,6 +66,7 @@ public final class Campaign {
       ReplicatedLog log,
       AdmissionState admissionState,
       CandidateOrder order,
+      BooleanSupplier isHandoverOverdue,
       Runnable onElected) {
     this.state = state;
     this.timers = timers;
@@ -78,12 +81,13 @@ public final class Campaign {
     this.log = log;
     this.admissionState = admissionState;
     this.order = order;
+    this.isHandoverOverdue = isHandoverOverdue;
     this.onElected = onElected;
     state.addRoleListener(_ -> cancel());
   }
 
   public void tick() {
-    if (leaderContact.hasLeader()) {
+    if (acceptsLeader()) {
       cancel();
       attemptCount = 0;
       wasLastLeader = state.isLeader();
@@ -157,8 +161,11 @@ public final class Campaign {
     granted.add(voter.name());
     if (!response.preVote()) {
       countVotes();
-    } else if (isQuorum(granted) && canCampaign() && !leaderContact.hasLeader()) {
-      startElection("no leader was heard");
+    } else if (isQuorum(granted) && canCampaign() && !acceptsLeader()) {
+      startElection(
+          leaderContact.hasLeader()
+              ? "the leader is degraded and does not hand over"
+              : "no leader was heard");
     }
   }
 
@@ -203,6 +210,13 @@ public final class Campaign {
 
   private boolean isQuorum(Set<MemberName> granted) {
     return Quorum.isReached(getMembership(), seat -> granted.contains(seat.name()));
+  }
+
+  private boolean acceptsLeader() {
+    return leaderContact.hasLeader()
+        && !(leaderContact.isStandby(state.getSelf())
+            && !state.isLeader()
+            && isHandoverOverdue.getAsBoolean());
   }
 
   private boolean canCampaign() {

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,7 @@ public final class CandidateOrder {
   private final LeaderContact leaderContact;
   private final LeaderCounter leaderCounter;
   private final LogView log;
+  private final Predicate<Peer> isDegraded;
 
   public CandidateOrder(
       ReplicaState state,
@@ -40,13 +42,15 @@ public final class CandidateOrder {
       PeerTable peers,
       LeaderContact leaderContact,
       LeaderCounter leaderCounter,
-      LogView log) {
+      LogView log,
+      Predicate<Peer> isDegraded) {
     this.state = state;
     this.timing = timing;
     this.peers = peers;
     this.leaderContact = leaderContact;
     this.leaderCounter = leaderCounter;
     this.log = log;
+    this.isDegraded = isDegraded;
   }
 
   /** Returns how long after the loss of the leader this process campaigns. */
@@ -59,6 +63,7 @@ public final class CandidateOrder {
             .toList();
     Comparator<Peer> order =
         Comparator.comparing((Peer peer) -> !leaderContact.isStandby(peer))
+            .thenComparing(peer -> isDegraded.test(peer))
             .thenComparing(
                 peer -> requireNonNull(membership.findSeat(peer.name())),
                 Comparator.comparingInt(leaderCounter::countLeadersBeside)

@@ -215,6 +215,10 @@ public final class Leader {
     clockQuorum.flush();
     reads.flush();
     witnessReplicator.flush();
+    Progress standby = handover.getSelector().findStandby();
+    if (standby != null) {
+      replicator.requestStandbyHeartbeat(standby);
+    }
     LogIndex sentIndex = replicator.flush();
     handover.flush();
     return sentIndex;
@@ -229,7 +233,9 @@ public final class Leader {
     if (state.isLeaving()) {
       return "the leader is shutting down";
     }
-    return state.isStorageStalled() ? "the leader's volume is stalled" : null;
+    return state.isStorageStalled()
+        ? "the leader's volume is stalled"
+        : handover.getSelector().findHandoverReason();
   }
 
   /**

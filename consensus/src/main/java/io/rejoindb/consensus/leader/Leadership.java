@@ -20,6 +20,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.rejoin.AdmissionState;
+import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProposalTracker;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -92,7 +93,8 @@ public final class Leadership {
   }
 
   public @Nullable Peer findStandby() {
-    return leader == null ? null : leader.getHandover().getSelector().findStandby();
+    Progress standby = leader == null ? null : leader.getHandover().getSelector().findStandby();
+    return standby == null ? null : standby.getPeer();
   }
 
   public void setPreferredStandby(@Nullable MemberName name) {

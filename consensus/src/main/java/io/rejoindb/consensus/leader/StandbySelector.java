@@ -2,6 +2,7 @@ package io.rejoindb.consensus.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.health.LeaderHealth;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
@@ -30,6 +31,7 @@ public final class StandbySelector {
   private final Timers timers;
   private final PeerTable peers;
   private final LeaderCounter leaderCounter;
+  private final LeaderHealth health;
   private final ProgressTable followers;
 
   private @Nullable Progress standby;
@@ -43,17 +45,19 @@ public final class StandbySelector {
       Timers timers,
       PeerTable peers,
       LeaderCounter leaderCounter,
+      LeaderHealth health,
       ProgressTable followers) {
     this.state = state;
     this.timers = timers;
     this.peers = peers;
     this.leaderCounter = leaderCounter;
+    this.health = health;
     this.followers = followers;
     this.lastSelectionTime = timers.now(); // All voters answer before the first selection.
   }
 
-  @Nullable Peer findStandby() {
-    return standby == null ? null : standby.getPeer();
+  @Nullable Progress findStandby() {
+    return standby;
   }
 
   void setStandby(@Nullable Progress voter) {
@@ -73,7 +77,20 @@ public final class StandbySelector {
   List<MemberName> listBalancingTargets() {
     return inferRestartOrder().isRollInProgress()
         ? List.of()
-        : listCandidates().stream().map(voter -> voter.getPeer().name()).toList();
+        : listCandidates().stream()
+            .map(Progress::getPeer)
+            .filter(peer -> !health.isDegraded(peer) && !health.wasDegradedAsLeader(peer))
+            .map(Peer::name)
+            .toList();
+  }
+
+  /** Returns why a healthier voter should take over now, or null. */
+  @Nullable String findHandoverReason() {
+    String reason = health.findHandoverReason();
+    return reason != null
+            && listCandidates().stream().anyMatch(voter -> !health.isDegraded(voter.getPeer()))
+        ? reason
+        : null;
   }
 
   /** Returns the voters that could take over now. */
@@ -110,14 +127,17 @@ public final class StandbySelector {
       outrankedSinceTime = Timers.NEVER;
     } else {
       outrankedSinceTime = Math.min(outrankedSinceTime, timers.now());
-      if (timers.isDue(outrankedSinceTime + timing.warmUpTime() / SWITCH_DELAYS_PER_WARM_UP)) {
+      if (standby.getPeer().equals(failedTarget)
+          || timers.isDue(outrankedSinceTime + timing.warmUpTime() / SWITCH_DELAYS_PER_WARM_UP)) {
         setStandby(best);
       }
     }
   }
 
   private Comparator<Progress> compareFitness() {
-    return Comparator.comparing(voter -> voter.getPeer().equals(failedTarget));
+    return Comparator.comparing((Progress voter) -> health.isDegraded(voter.getPeer()))
+        .thenComparing(voter -> voter.getPeer().equals(failedTarget))
+        .thenComparing(voter -> health.wasDegradedAsLeader(voter.getPeer()));
   }
 
   /** A member that has restarted keeps the leadership for the rest of a rolling restart. */

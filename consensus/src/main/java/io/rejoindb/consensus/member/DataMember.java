@@ -5,6 +5,9 @@ import io.rejoindb.consensus.clock.ClockQuorum;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
 import io.rejoindb.consensus.election.CandidateOrder;
+import io.rejoindb.consensus.health.HealthMonitor;
+import io.rejoindb.consensus.health.LeaderHealth;
+import io.rejoindb.consensus.health.PeerProber;
 import io.rejoindb.consensus.leader.Handover;
 import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;
@@ -44,6 +47,7 @@ public final class DataMember implements MemberBehavior {
   public final Leadership leadership;
   public final Coordinator coordinator;
   public final PlanActivation activation;
+  public final HealthMonitor health;
 
   private final SharedComponents shared;
   private final ReplicaState state;
@@ -52,6 +56,8 @@ public final class DataMember implements MemberBehavior {
   private final Follower follower;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
+  private final PeerProber prober;
+  private final LeaderHealth leaderHealth;
   private boolean warm;
 
   DataMember(
@@ -66,6 +72,9 @@ public final class DataMember implements MemberBehavior {
     this.admissionState = admissionState;
     applier = new LogApplier(state, timers, shared.ports().storage(), log, log.getCommitIndex());
     clock = new LocalClock(state, timers, shared.ports().listener(), shared.ports().wallClock());
+    prober = new PeerProber(timers, shared.peers(), shared.messenger(), shared.ports().network());
+    health = new HealthMonitor(state.getSelf(), timers, state.getWrites(), prober);
+    leaderHealth = new LeaderHealth(timers, shared.leaderContact(), health);
     leadership =
         new Leadership(
             state,
@@ -107,7 +116,9 @@ public final class DataMember implements MemberBehavior {
                 shared.peers(),
                 shared.leaderContact(),
                 shared.ports().leaderCounter(),
-                log),
+                log,
+                health::isDegraded),
+            () -> leaderHealth.isHandoverOverdue() && !health.isDegraded(state.getSelf()),
             leadership::startAfterElection);
     coordinator =
         new Coordinator(
@@ -143,6 +154,8 @@ public final class DataMember implements MemberBehavior {
       case Message.TimeoutNow _ -> campaign.onTimeoutNow(envelope.term());
       case Message.SnapshotOffer offer -> imageFetcher.onSnapshotOffer(sender, offer);
       case Message.Promise promise -> coordinator.onPromise(sender, envelope.term(), promise);
+      case Message.Ping ping -> prober.onPing(sender, ping);
+      case Message.Pong pong -> prober.onPong(sender, pong);
       default -> {}
     }
   }
@@ -159,6 +172,11 @@ public final class DataMember implements MemberBehavior {
   }
 
   @Override
+  public boolean isLeaderDegraded() {
+    return leaderHealth.isLeaderDegraded();
+  }
+
+  @Override
   public void advanceCommitIndex() {
     leadership.advanceCommitIndex();
   }
@@ -169,6 +187,8 @@ public final class DataMember implements MemberBehavior {
     log.pruneMemberships();
 
     imageFetcher.tick();
+    health.tick();
+    leaderHealth.tick();
     campaign.tick();
     coordinator.tick();
     leadership.tick();
@@ -214,7 +234,7 @@ public final class DataMember implements MemberBehavior {
     ProgressTable followers = new ProgressTable(state, timers, shared.peers(), log);
     StandbySelector selector =
         new StandbySelector(
-            state, timers, shared.peers(), shared.ports().leaderCounter(), followers);
+            state, timers, shared.peers(), shared.ports().leaderCounter(), leaderHealth, followers);
     return new Leader(
         state,
         timers,

@@ -102,7 +102,14 @@ public final class Member {
     lossDeclarations =
         new LossDeclarations(
             state, timers, shared.peers(), shared.events(), shared.declarations(), log);
-    ballot = new Ballot(state, shared.leaderContact(), shared.messenger(), log, admissionState);
+    ballot =
+        new Ballot(
+            state,
+            shared.leaderContact(),
+            shared.messenger(),
+            log,
+            admissionState,
+            behavior::isLeaderDegraded);
     fencing =
         new Fencing(
             state,

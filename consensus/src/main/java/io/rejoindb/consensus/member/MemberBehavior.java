@@ -15,6 +15,10 @@ public interface MemberBehavior {
 
   default void onVoteGranted(Peer candidate, Message.VoteRequest request) {}
 
+  default boolean isLeaderDegraded() {
+    return false;
+  }
+
   /** Runs first in a pass, so that a tick sees the latest commit index. */
   default void advanceCommitIndex() {}
 

@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.message;
 
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.Latencies;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -104,4 +105,13 @@ public sealed interface Message {
 
   /** Grants a {@link Prepare}. The report names the generation that was opened for it. */
   record Promise(Report report) implements Message {}
+
+  /**
+   * Asks a data member for a {@link Pong}, and gives it the sender's measurements.
+   *
+   * @param retransmissionNanos the delay from the packet loss towards the recipient
+   */
+  record Ping(long sendTime, long retransmissionNanos, Latencies latencies) implements Message {}
+
+  record Pong(long sendTime) implements Message {}
 }

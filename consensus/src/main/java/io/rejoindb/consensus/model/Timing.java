@@ -6,8 +6,8 @@ import java.time.Duration;
  * The core's timeouts, in nanoseconds, and its bound on replication lag. None affects safety.
  *
  * @param heartbeatInterval how often a leader contacts each follower
- * @param electionTimeout the silence after which a peer counts as unresponsive. Elections start
- *     after up to a third more.
+ * @param electionTimeout the silence after which a peer counts as unresponsive. The standby
+ *     campaigns after two fifths of it.
  * @param hedgeDelay the least time that a leader waits for the quickest quorum before it asks
  *     another voter. It waits longer if its followers usually take longer.
  * @param storageTimeout how long a write may take before the volume counts as stalled
@@ -35,6 +35,13 @@ public record Timing(
           Duration.ofMinutes(5).toNanos(),
           Duration.ofSeconds(10).toNanos(),
           64L << 20);
+
+  private static final int ELECTION_TIMEOUTS_PER_HOLD_DOWN = 12_000;
+
+  /** Returns how long a needless change of leader makes the next one harder: an hour by default. */
+  public long getHoldDownTime() {
+    return ELECTION_TIMEOUTS_PER_HOLD_DOWN * electionTimeout;
+  }
 
   public Timing withAbsenceTimeout(long timeout) {
     return new Timing(

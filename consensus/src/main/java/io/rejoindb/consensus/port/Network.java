@@ -11,4 +11,9 @@ public interface Network {
 
   /** Gives the names and last known addresses of the group's members, to connect to as well. */
   void setMembership(Membership membership);
+
+  /** Returns the share of the packets to {@code peer} that were lost since the previous call. */
+  default double takeLossRate(Peer peer) {
+    return 0;
+  }
 }

@@ -114,7 +114,7 @@ public final class Coordinator {
       retries.resetFailureCount();
     } else if (prepare != null) {
       continuePrepare(prepare);
-    } else {
+    } else if (leaderContact.permitsRecovery()) {
       assess();
     }
   }

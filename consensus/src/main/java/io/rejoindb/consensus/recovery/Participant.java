@@ -80,7 +80,7 @@ public final class Participant {
           envelope.term().isAfter(state.getTerm())
               && prepare.generation().equals(state.getGeneration())
               && !log.getLastPosition().isAfter(prepare.lastPosition())
-              && !leaderContact.hasLeader();
+              && leaderContact.permitsRecovery();
       if (!acceptable) {
         return;
       }

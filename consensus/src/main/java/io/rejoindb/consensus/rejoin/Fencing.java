@@ -81,7 +81,7 @@ public final class Fencing {
     // An uncommitted membership counts only as a recovery's K: from a log at least as up to date.
     boolean binding =
         supersession.committed()
-            || (!leaderContact.hasLeader()
+            || (leaderContact.permitsRecovery()
                 && !log.getLastPosition().isAfter(supersession.lastPosition()));
     if (binding && admissionState.isSupersededBy(supersession.membership())) {
       admissionState.stopAsSuperseded(supersession.membership());

@@ -29,7 +29,7 @@ public final class Replicator {
   private static final int MAX_READ_BYTE_COUNT = 1 << 20;
 
   /** Neither side hears from the other while one append is in transit on a slow link. */
-  private static final int MAX_APPEND_BYTE_COUNT = 128 << 10;
+  private static final int MAX_APPEND_BYTE_COUNT = 64 << 10;
 
   /** Acknowledgements must be frequent enough for {@link LagCredit} to measure their rate. */
   private static final int MIN_APPENDS_PER_MAX_LAG = 16;
@@ -51,6 +51,7 @@ public final class Replicator {
 
   private final Timer heartbeatTimer;
   private @Nullable LogIndex retainedIndex;
+  private long lastStandbyHeartbeatTime;
 
   public Replicator(
       ReplicaState state,
@@ -129,11 +130,8 @@ public final class Replicator {
     if (!heartbeatTimer.isRunning()) {
       long interval = timing.heartbeatInterval();
       heartbeatTimer.start(interval);
-      for (Progress progress : followers.getAll()) {
-        if (progress.isWitness() || timers.now() - progress.getLastResponseTime() >= interval / 2) {
-          progress.requestMessage();
-        }
-      }
+      lastStandbyHeartbeatTime = Timers.MIN_TIME;
+      followers.getAll().forEach(progress -> requestHeartbeat(progress, interval));
       // A small store retains less log than even a caught-up follower may lack.
       retainLog(
           followers.getAll().stream()
@@ -141,6 +139,22 @@ public final class Replicator {
               .map(progress -> progress.getMatchIndex().max(log.getBase().index()).next())
               .min(Comparator.naturalOrder())
               .orElse(null));
+    }
+  }
+
+  /** Gives {@code standby} twice the heartbeats, so that its timeout can be shorter. */
+  public void requestStandbyHeartbeat(Progress standby) {
+    long interval = timing.heartbeatInterval() / 2;
+    if (timers.isDue(lastStandbyHeartbeatTime + interval)) {
+      lastStandbyHeartbeatTime = timers.now();
+      requestHeartbeat(standby, interval);
+    }
+    timers.schedulePass(lastStandbyHeartbeatTime + interval);
+  }
+
+  private void requestHeartbeat(Progress progress, long interval) {
+    if (progress.isWitness() || timers.isDue(progress.getLastResponseTime() + interval / 2)) {
+      progress.requestMessage();
     }
   }
 

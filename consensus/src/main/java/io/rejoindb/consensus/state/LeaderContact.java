@@ -15,6 +15,7 @@ public final class LeaderContact {
   private @Nullable Peer standby;
   private long lastContactTime = Timers.MIN_TIME;
   private long lossTime;
+  private boolean timeoutPostponed;
 
   /** The last leader that timed out, until it is heard again. */
   private @Nullable Peer suspect;
@@ -36,13 +37,17 @@ public final class LeaderContact {
       timeout.recordSilence(timers.now() - lastContactTime);
     }
     lastContactTime = timers.now();
-    silenceTimer.start(timeout.getNanos());
+    timeoutPostponed = false;
+    silenceTimer.start(isStandby(self) ? timeout.getStandbyNanos() : timeout.getNanos());
   }
 
   /** Notices that a leader which timed out was only slow. */
   public void recordMessageFrom(Peer sender) {
     if (suspect != null && suspect.equals(sender)) {
       suspect = null;
+      if (leader != null && !leader.equals(sender)) {
+        timeout.recordNeedlessFailover(timers.now() - suspectContactTime);
+      }
       timeout.recordSilence(timers.now() - suspectContactTime);
     }
   }
@@ -52,6 +57,7 @@ public final class LeaderContact {
     if (leader != null) {
       leader = null;
       lossTime = timers.now();
+      silenceTimer.cancel();
       timers.requestTick();
     }
   }
@@ -59,11 +65,35 @@ public final class LeaderContact {
   /** Returns the leader, or null if none was heard within the {@link SilenceTimeout}. */
   public @Nullable Peer findLeader() {
     if (leader != null && !isSelfLeading() && !silenceTimer.isRunning()) {
-      suspect = leader;
-      suspectContactTime = lastContactTime;
-      clearLeader();
+      onSilenceTimerExpired();
     }
     return leader;
+  }
+
+  /** The standby has timed out. This process agrees if its own last contact is nearly as old. */
+  public void confirmSilence() {
+    long minSilence = timeout.getStandbyNanos() - timers.getTiming().heartbeatInterval() / 2;
+    if (leader != null && !isSelfLeading() && timers.isDue(lastContactTime + minSilence)) {
+      suspectLeader();
+    }
+  }
+
+  /** A standby that was itself paused first reads its sockets, but only once per silence. */
+  private void onSilenceTimerExpired() {
+    if (isStandby(self) && !timeoutPostponed) {
+      timeoutPostponed = true;
+      silenceTimer.setDeadline(timers.getResumeTime() + timers.getTiming().heartbeatInterval() / 2);
+    }
+    if (!silenceTimer.isRunning()) {
+      suspectLeader();
+    }
+  }
+
+  private void suspectLeader() {
+    suspect = leader;
+    suspectContactTime = lastContactTime;
+    clearLeader();
+    silenceTimer.setDeadline(lastContactTime + timeout.getNanos());
   }
 
   void recordRecovery() {
@@ -89,6 +119,14 @@ public final class LeaderContact {
 
   public boolean hasLeader() {
     return findLeader() != null;
+  }
+
+  /**
+   * The standby's shorter timeout permits only an election. A recovery could supersede processes
+   * whose pause is too short to start their stall barrier.
+   */
+  public boolean permitsRecovery() {
+    return !hasLeader() && !silenceTimer.isRunning();
   }
 
   /** Returns when the last leader was lost, or 0 if none was ever heard. */

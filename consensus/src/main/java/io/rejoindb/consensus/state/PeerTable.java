@@ -114,6 +114,11 @@ public final class PeerTable {
     return timers.now() - (connection == null ? Timers.MIN_TIME : connection.startTime);
   }
 
+  /** Pings and uptimes both came with protocol version 2. */
+  public boolean supportsPing(Peer peer) {
+    return timers.now() - getUptime(peer) != Timers.MIN_TIME;
+  }
+
   public Set<Peer> getConnectedPeers() {
     return Collections.unmodifiableSet(connections.keySet());
   }

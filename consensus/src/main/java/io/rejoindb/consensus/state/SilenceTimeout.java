@@ -12,8 +12,15 @@ public final class SilenceTimeout {
   private static final int EXTENSION_WARM_UP_COUNT = 3;
   private static final int MARGIN_FACTOR = 3;
 
+  /** The standby's share of the election timeout, and its minimum in heartbeat intervals. */
+  private static final double STANDBY_SHARE = 0.4;
+
+  private static final double MIN_STANDBY_HEARTBEAT_COUNT = 2.4;
+
   private final Timers timers;
   private final Timing timing;
+  private long raisedStandbyTimeout;
+  private long raiseEndTime = Timers.MIN_TIME;
   private long extendedTimeout;
   private long extensionEndTime = Timers.MIN_TIME;
 
@@ -24,6 +31,28 @@ public final class SilenceTimeout {
 
   public long getNanos() {
     return isExtended() ? extendedTimeout : timing.electionTimeout();
+  }
+
+  /** Returns the silence after which the standby, which gets twice the heartbeats, campaigns. */
+  long getStandbyNanos() {
+    if (isExtended() || timers.isStarved()) {
+      return getNanos();
+    }
+    long base =
+        (long)
+            Math.max(
+                STANDBY_SHARE * timing.electionTimeout(),
+                MIN_STANDBY_HEARTBEAT_COUNT * timing.heartbeatInterval());
+    return Math.min(
+        timing.electionTimeout(), timers.isDue(raiseEndTime) ? base : raisedStandbyTimeout);
+  }
+
+  /** Records that a leader was replaced for a silence that ended after {@code duration}. */
+  void recordNeedlessFailover(long duration) {
+    if (duration < timing.electionTimeout()) {
+      raisedStandbyTimeout = 2 * duration;
+      raiseEndTime = timers.now() + timing.getHoldDownTime();
+    }
   }
 
   public boolean isExtended() {

@@ -22,6 +22,7 @@ public final class Timers {
 
   private static final int STARVED_STALL_COUNT = 3;
   private static final int STARVED_SLOWDOWN = 4;
+  private static final int MAX_LATENESS_DIVISOR = 5;
 
   /** The stalls of a series are at most this many election timeouts apart. */
   private static final int STALL_SERIES_GAP = 30;
@@ -34,6 +35,8 @@ public final class Timers {
   private long hostTime;
   private long now;
   private long lastStallHostTime;
+  private long hostDeadline;
+  private long resumeTime = MIN_TIME;
   private int stallCount;
   private long tickDeadline;
   private long passDeadline = NEVER;
@@ -44,6 +47,7 @@ public final class Timers {
     this.stallThreshold = timing.electionTimeout();
     this.maxTickInterval = timing.electionTimeout() / 3;
     this.hostTime = hostTime;
+    this.hostDeadline = hostTime;
   }
 
   /**
@@ -55,6 +59,9 @@ public final class Timers {
     hostTime = newHostTime;
     boolean stalled = elapsed > stallThreshold;
     now += stalled ? 0 : Math.ceilDiv(elapsed, getSlowdown());
+    if (newHostTime - hostDeadline > timing.heartbeatInterval() / MAX_LATENESS_DIVISOR) {
+      resumeTime = now;
+    }
     if (stalled) {
       stallCount = Math.min(stallCount + 1, STARVED_STALL_COUNT);
       lastStallHostTime = hostTime;
@@ -71,6 +78,11 @@ public final class Timers {
   /** Returns a random duration from {@code minimum} up to twice that. */
   public long drawBackoff(long minimum) {
     return minimum + random.nextLong(minimum);
+  }
+
+  /** Returns when a pass last ran late. Messages may have waited unread until then. */
+  long getResumeTime() {
+    return resumeTime;
   }
 
   public boolean isStarved() {
@@ -136,7 +148,8 @@ public final class Timers {
     long deadline = Math.min(tickDeadline, passDeadline);
     passDeadline = NEVER;
     // A longer sleep would look like a stall.
-    return hostTime
-        + Math.clamp(deadline - now, 0, maxTickInterval / getSlowdown()) * getSlowdown();
+    hostDeadline =
+        hostTime + Math.clamp(deadline - now, 0, maxTickInterval / getSlowdown()) * getSlowdown();
+    return hostDeadline;
   }
 }

@@ -16,6 +16,9 @@ public final class WriteTracker {
   private final BooleanSupplier isStopped;
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
+  private long latencySum;
+  private long completedCount;
+
   WriteTracker(Timers timers, BooleanSupplier isStopped) {
     this.timers = timers;
     this.isStopped = isStopped;
@@ -28,6 +31,8 @@ public final class WriteTracker {
     pendingWrites.addLast(write);
     return () -> {
       checkInvariant(write.equals(pendingWrites.pollFirst()), "writes complete in order", write);
+      latencySum += timers.now() - write.submitTime();
+      completedCount++;
       for (Runnable waiter : write.waiters()) {
         if (!isStopped.getAsBoolean()) {
           waiter.run();
@@ -48,5 +53,13 @@ public final class WriteTracker {
   /** Returns when the oldest pending write was submitted, or {@link Timers#NEVER}. */
   public long getOldestSubmitTime() {
     return pendingWrites.isEmpty() ? Timers.NEVER : pendingWrites.getFirst().submitTime();
+  }
+
+  /** Returns the mean latency since the previous call, or the age of a pending write if greater. */
+  public long takeMeanLatency() {
+    long mean = latencySum / Math.max(1, completedCount);
+    latencySum = 0;
+    completedCount = 0;
+    return Math.max(mean, timers.now() - getOldestSubmitTime());
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param obstacle set while no leader is known
  * @param clockSkewMicros how far the wall clock is ahead of the data voters' median; null for a
  *     witness, and from a process that does not measure it
+ * @param health this process and the data voters that it measures; empty for a witness
  */
 public record ReplicaStatus(
     Report report,
@@ -28,7 +29,11 @@ public record ReplicaStatus(
     @Nullable LeaderHint leader,
     List<FollowerStatus> followers,
     @Nullable RecoveryObstacle obstacle,
-    @Nullable Long clockSkewMicros) {
+    @Nullable Long clockSkewMicros,
+    List<MemberHealth> health) {
+  public ReplicaStatus {
+    health = health == null ? List.of() : health; // Absent in the JSON of release 0.1.0.
+  }
 
   /** Returns the commit position with its history, or null while the volume has none. */
   public @Nullable Watermark findWatermark() {

@@ -36,6 +36,12 @@ public final class CoreEndpoint implements Network {
   }
 
   @Override
+  public double takeLossRate(Peer peer) {
+    Link link = findLink(peer);
+    return link == null ? 0 : link.takeLossRate();
+  }
+
+  @Override
   public void setMembership(Membership membership) {
     this.membership = membership;
     onMembershipChanged.run();

@@ -43,6 +43,7 @@ final class Link {
   private final List<Connection> connections = new ArrayList<>(2);
   private final SequencedSet<Address> addresses = new LinkedHashSet<>();
   private final Map<Integer, HostedCore> cores = new HashMap<>();
+  private final LossMeter lossMeter = new LossMeter();
   private long coreListVersion = -1;
   private boolean flushPending;
 
@@ -145,6 +146,10 @@ final class Link {
     }
     closeReplacedConnections();
     return isStalled() && !wasStalled;
+  }
+
+  double takeLossRate() {
+    return isConnected() ? lossMeter.takeLossRate(connections.getFirst().channel()) : 0;
   }
 
   void closeStalledConnections() {

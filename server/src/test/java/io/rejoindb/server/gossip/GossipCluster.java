@@ -213,7 +213,16 @@ final class GossipCluster implements AutoCloseable {
               null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
-          report, membership, position, position.index(), true, null, List.of(), null, null);
+          report,
+          membership,
+          position,
+          position.index(),
+          true,
+          null,
+          List.of(),
+          null,
+          null,
+          List.of());
     }
 
     private final class ByteCounter extends ChannelInboundHandlerAdapter {

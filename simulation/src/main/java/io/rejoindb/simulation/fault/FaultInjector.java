@@ -196,6 +196,8 @@ public final class FaultInjector implements Observer {
       case FULL_DISK -> volumeFaults.fillDisk(target);
       case HUNG_DISK -> volumeFaults.hangDisk(target);
       case SLOW_DISK -> slownessFaults.slowDisk(target);
+      case SLOW_LINKS -> slownessFaults.slowLinks(target);
+      case CPU_QUOTA -> slownessFaults.throttleCpu(target);
       case ISOLATE -> networkFaults.isolate(target);
       case PARTITION -> networkFaults.isolateWithOthers(target, context.drawDuration());
       case ONE_WAY_PARTITION -> networkFaults.cutOneWay(target);

@@ -38,6 +38,10 @@ public enum FaultKind {
   HUNG_DISK(1),
   /** Syncs of the log are slow. Meanwhile the store flushes, and the process may then crash. */
   SLOW_DISK(4),
+  /** What one machine sends is delayed, or lost and retransmitted. */
+  SLOW_LINKS(3),
+  /** A process runs for a part of every 100 ms, which its clock may hide. */
+  CPU_QUOTA(3),
 
   ISOLATE(4),
   PARTITION(5),

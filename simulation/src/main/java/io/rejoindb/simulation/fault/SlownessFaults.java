@@ -3,9 +3,12 @@ package io.rejoindb.simulation.fault;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.network.Links;
 
 /** Members that work, but slowly. */
 final class SlownessFaults {
@@ -25,6 +28,28 @@ final class SlownessFaults {
     context.scheduleUndo(duration, () -> process.setSyncDelay(0));
     context.scheduleFault(
         random.drawLogUniform(100 * MILLISECOND, duration), () -> flushStore(process));
+  }
+
+  void slowLinks(ReplicaProcess process) {
+    Links links = context.getGroup().cluster().getNetwork().getLinks();
+    Address address = process.getAddress();
+    links.setSendDelay(address, random.drawLogUniform(5 * MILLISECOND, 150 * MILLISECOND));
+    links.setLossRate(address, random.nextDouble(0.2));
+    context.scheduleUndo(
+        2 * context.drawLongDuration(),
+        () -> {
+          links.setSendDelay(address, 0);
+          links.setLossRate(address, 0);
+        });
+  }
+
+  void throttleCpu(ReplicaProcess process) {
+    EventLoop loop = context.getGroup().environment().loop();
+    long endTime = loop.getTime() + 2 * context.drawLongDuration();
+    process.throttle(
+        random.nextDouble(0.05, 0.6),
+        random.nextBoolean(),
+        () -> context.isActive() && loop.getTime() < endTime);
   }
 
   private void flushStore(ReplicaProcess process) {

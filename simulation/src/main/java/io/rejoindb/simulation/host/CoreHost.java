@@ -249,6 +249,11 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   }
 
   @Override
+  public double takeLossRate(Peer peer) {
+    return cluster.getNetwork().getLinks().getLossRate(identity.address());
+  }
+
+  @Override
   public void setMembership(Membership membership) {
     endpoint.setMembership(membership);
   }

@@ -16,11 +16,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One operating-system process of a member: its clock, its threads and the ways that it ends. */
 public final class ReplicaProcess {
   private static final int MAX_OPERATIONS_BEFORE_CRASH = 5;
+  private static final long QUOTA_PERIOD = 100 * EventLoop.MILLISECOND;
   private static final long MAX_VERIFICATION_TIME = 2 * EventLoop.SECOND;
 
   private final Cluster cluster;
@@ -129,6 +131,29 @@ public final class ReplicaProcess {
     List<Runnable> actions = List.copyOf(deferredActions);
     deferredActions.clear();
     actions.forEach(action -> schedule(0, action));
+  }
+
+  /**
+   * Lets the process run for only {@code share} of every 100 ms, as a CPU quota does, while {@code
+   * isActive}.
+   *
+   * @param stopsClock whether the process's clock hides the pauses
+   */
+  public void throttle(double share, boolean stopsClock, BooleanSupplier isActive) {
+    if (exited || paused || !isActive.getAsBoolean()) {
+      return;
+    }
+    long pauseDuration = (long) ((1 - share) * QUOTA_PERIOD);
+    pause();
+    environment
+        .loop()
+        .schedule(
+            pauseDuration,
+            () -> {
+              hidePause(stopsClock ? pauseDuration : 0);
+              resume();
+            });
+    environment.loop().schedule(QUOTA_PERIOD, () -> throttle(share, stopsClock, isActive));
   }
 
   /** Moves the process's clock forward. */

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.invariant;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Seat;
@@ -14,10 +15,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P3: a core that campaigns, votes or serves does so under a generation that it opened itself, that
- * its own storage has seen as a voter, and that a committed membership names.
+ * its own storage has seen as a voter, and that a committed membership names. A standby is a data
+ * member that has stored such a generation as a voter.
  */
 public final class OnlyProvenReplicasCount implements Observer, CommittedLog.Listener {
   private final Generations generations;
@@ -57,6 +60,7 @@ public final class OnlyProvenReplicasCount implements Observer, CommittedLog.Lis
       case Message.VoteRequest _ -> checkProven(core, envelope.generation(), "campaigns");
       case Message.VoteResponse response when response.granted() && !response.preVote() ->
           checkProven(core, envelope.generation(), "votes");
+      case Message.Announcement announcement -> checkStandby(core, announcement.report().standby());
       default -> {}
     }
   }
@@ -73,6 +77,16 @@ public final class OnlyProvenReplicasCount implements Observer, CommittedLog.Lis
         throw Violation.createFor(this, core + " counted as " + id + ", which never committed");
       }
     });
+  }
+
+  private void checkStandby(CoreHost leader, @Nullable Peer standby) {
+    if (standby != null
+        && durableVoterIds.values().stream()
+            .map(CoreHost::getIdentity)
+            .noneMatch(voter -> voter.self().equals(standby) && voter.kind() == MemberKind.DATA)) {
+      throw Violation.createFor(
+          this, leader + " names the standby " + standby + ", which is no data voter");
+    }
   }
 
   private void checkProven(CoreHost core, GenerationId id, String action) {

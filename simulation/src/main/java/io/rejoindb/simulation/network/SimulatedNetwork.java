@@ -145,7 +145,7 @@ public final class SimulatedNetwork {
             || isFiltered(source, destination, envelope);
     if (!dropped) {
       Runnable arrival = () -> destination.receive(source, envelope);
-      long delay = quality.drawDelay(random);
+      long delay = quality.drawDelay(random) + links.drawSendDelay(source.getAddress(), random);
       long transferTime = links.getTransferTime(destination.getAddress(), envelope);
       environment
           .loop()

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.scenario;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.disk.SimulatedDisk;
@@ -177,6 +178,8 @@ final class DonorScenarios {
   }
 
   private static long returnWithUnseenWrite(Script script, Runnable laterWrites) {
+    // An election before the power cut would make the conflict an ordinary one.
+    script.dropMessages((_, _, message) -> message instanceof Message.VoteRequest);
     script.partition("A");
     ClientRequest write = script.submitWrites().getFirst();
     script.settle();

@@ -43,6 +43,9 @@ final class LoadedGroup implements Observer {
     script = healthy.script();
     cluster = healthy.group().cluster();
     loop = healthy.group().environment().loop();
+    if (countEvents(ReplicaEvent.Kind.RECOVERY_PREPARE_STARTED) > 0) {
+      loop.runFor(30 * SECOND); // Timeouts are extended for this long.
+    }
     leader = cluster.listServingCores().getFirst();
     session = requireNonNull(leader.getSession());
     cluster.getNetwork().setQuality(new LinkQuality(1_600 * MICROSECOND, 0, 0, 0, 0));
@@ -76,6 +79,14 @@ final class LoadedGroup implements Observer {
     long earlierCount = countEvents(ReplicaEvent.Kind.ELECTION_STARTED);
     action.run();
     return countEvents(ReplicaEvent.Kind.ELECTION_STARTED) - earlierCount;
+  }
+
+  /** Pauses {@code names} for {@code duration}, and runs on for a second. */
+  void pauseMembers(String names, long duration) {
+    script.listProcesses(names).forEach(ReplicaProcess::pause);
+    loop.runFor(duration);
+    script.listProcesses(names).forEach(ReplicaProcess::resume);
+    loop.runFor(SECOND);
   }
 
   /** Runs for {@code duration}, and returns the slowest write, which may be unanswered. */

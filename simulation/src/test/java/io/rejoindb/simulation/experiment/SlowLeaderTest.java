@@ -30,6 +30,10 @@ class SlowLeaderTest {
 
   @Test
   void toleratesLongerStallAfterNearMiss() {
+    // The first failover raises the standby's timeout to the election timeout.
+    assertThat(stallLeader(150 * MILLISECOND)).isOne();
+    loop.runFor(35 * SECOND);
+
     assertThat(stallLeader(220 * MILLISECOND)).isZero();
     assertThat(stallLeader(550 * MILLISECOND)).isZero();
   }

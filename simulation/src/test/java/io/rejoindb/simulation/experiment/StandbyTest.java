@@ -54,6 +54,58 @@ class StandbyTest {
   }
 
   @Test
+  void replacesAPausedLeader() {
+    group.getProcess("A").pause();
+
+    assertStandbyTakesOverWithin(150 * MILLISECOND);
+  }
+
+  @Test
+  void replacesALeaderThatIsCutOff() {
+    group.script.partition("A");
+
+    assertOneElectionWithin(150 * MILLISECOND);
+  }
+
+  @Test
+  void toleratesShortPausesOfTheLeader() {
+    assertThat(group.countElections(() -> group.pauseMembers("A", 105 * MILLISECOND))).isZero();
+  }
+
+  @Test
+  void toleratesAPauseOfAllMembers() {
+    assertThat(
+            group.countElections(() -> {
+              group.getProcess("A").pause();
+              group.loop.schedule(170 * MILLISECOND, group.getProcess("A")::resume);
+              group.pauseMembers("BCDEW", 160 * MILLISECOND);
+            }))
+        .isZero();
+  }
+
+  @Test
+  void cannotReplaceALeaderThatTheOthersHear() {
+    group
+        .cluster
+        .getNetwork()
+        .addDropFilter((sender, recipient, _) ->
+            sender.name().value().equals("A") && recipient.name().value().equals(standby));
+
+    assertThat(group.countElections(() -> group.loop.runFor(10 * SECOND))).isZero();
+  }
+
+  @Test
+  void repeatsNoFailoverForPausesThatEnd() {
+    assertThat(
+            group.countElections(() -> {
+              for (int i = 0; i < 5; i++) {
+                group.pauseMembers(group.getLeaderName(), 160 * MILLISECOND);
+              }
+            }))
+        .isOne();
+  }
+
+  @Test
   void delaysNoElectionWhenItsLogIsTooShort() {
     group
         .cluster

@@ -197,6 +197,12 @@ enum Mutation {
   NO_BARRIER_AFTER_STALL(
       Scenario.WAKE_THREE_ZOMBIES,
       new Patch("consensus.member.Member", "stallBarrier.begin();", "")),
+  STANDBY_TIMEOUT_PERMITS_RECOVERY(
+      Scenario.WAKE_THREE_ZOMBIES,
+      new Patch(
+          "consensus.state.LeaderContact",
+          "!hasLeader() && !silenceTimer.isRunning()",
+          "!hasLeader()")),
   /** Two conditions each imply a quorum of reports, so both have to go. */
   WITNESS_RECOVERY_HEARS_TOO_FEW(
       Scenario.RECOVER_ON_BOTH_SIDES,

@@ -53,7 +53,7 @@ class MutationTest {
     assertRandomFaultsBreak(mutation.patches, invariant);
   }
 
-  /** Each refinement of recovery is needed for its scenario to end. */
+  /** Each refinement of recovery and of elections is needed for its scenario to end. */
   @ParameterizedTest
   @CsvSource({
     "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat), ''",
@@ -64,8 +64,11 @@ class MutationTest {
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
     "DECLARE_REFUSING_MEMBER_LOST, consensus.recovery.LossDeclarations, other.report().representsMember(), true",
+    "DELAY_LEADER, consensus.leader.Leader, handover.getSelector().findHandoverReason(), null",
+    "DELAY_LEADER_THAT_CANNOT_HAND_OVER, consensus.election.Ballot, isLeaderDegraded.getAsBoolean(), false",
+    "CUT_OFF_STANDBY, consensus.state.LeaderContact, && timers.isDue(lastContactTime + minSilence), ''",
   })
-  void groupStaysDownWithoutRefinement(
+  void scenarioFailsWithoutRefinement(
       String scenario, String className, String original, String replacement) throws Exception {
     var runner =
         MutantLoader.loadRunner(
@@ -97,6 +100,13 @@ class MutationTest {
                 "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onOutcomeUnknown();",
                 "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onNotApplied();")),
         "NotAppliedWritesNeverCommit");
+  }
+
+  @Test
+  void standbyThatCannotLeadIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(new Patch("consensus.leader.StandbySelector", "!voter.isWitness() &&", "")),
+        "OnlyProvenReplicasCount");
   }
 
   @Test

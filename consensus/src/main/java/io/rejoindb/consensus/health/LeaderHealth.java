@@ -1,0 +1,123 @@
+package io.rejoindb.consensus.health;
+
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.LeaderContact;
+import io.rejoindb.consensus.state.Timers;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a degraded leader is replaced. Every data member watches the replacements, so the
+ * next leader knows their results.
+ *
+ * <p>If the former leader soon recovers, its load or a brief fault had slowed it, and the next one
+ * must be degraded for longer. If the successor is degraded in its stead, the latency belongs to
+ * the role, and twice as much is tolerated.
+ */
+public final class LeaderHealth {
+  // These times are in election timeouts. The delay is 2.1, 3.6, 14 and 43 s by default.
+  private static final int MIN_DELAY = 7;
+  private static final int DELAY_INCREMENT = 5;
+  private static final int EVALUATION_DELAY = 33;
+
+  /** How long after the handover is due the standby campaigns. It allows for one failed attempt. */
+  private static final int OVERDUE_DELAY = 3;
+
+  private final Timers timers;
+  private final Timing timing;
+  private final LeaderContact leaderContact;
+  private final HealthMonitor monitor;
+  private final Map<Peer, Long> replacementTimes = new HashMap<>();
+
+  private @Nullable Peer leader;
+  private boolean leaderWasDegraded;
+  private @Nullable Peer unevaluatedLeader;
+  private long evaluationTime;
+
+  /** Each needless replacement moves this a hold-down time into the future. */
+  private long holdDownEndTime = Timers.MIN_TIME;
+
+  private long toleratedLatency;
+  private long toleranceEndTime;
+  private long exceededSinceTime = Timers.NEVER;
+
+  public LeaderHealth(Timers timers, LeaderContact leaderContact, HealthMonitor monitor) {
+    this.timers = timers;
+    this.timing = timers.getTiming();
+    this.leaderContact = leaderContact;
+    this.monitor = monitor;
+  }
+
+  public boolean isDegraded(Peer peer) {
+    return monitor.isDegraded(peer);
+  }
+
+  public boolean isLeaderDegraded() {
+    return monitor.isDegraded(leader);
+  }
+
+  /** A CPU quota or packet loss may show only under a leader's load, so this outlasts them. */
+  public boolean wasDegradedAsLeader(Peer peer) {
+    return replacementTimes.containsKey(peer);
+  }
+
+  /** Returns why the leader should hand over now, or null. */
+  public @Nullable String findHandoverReason() {
+    return leader != null && isHandoverDue(0)
+        ? "the leader is degraded: " + monitor.findDegradedReason(leader)
+        : null;
+  }
+
+  public boolean isHandoverOverdue() {
+    return isHandoverDue(OVERDUE_DELAY);
+  }
+
+  public void tick() {
+    Peer current = leaderContact.findLeader();
+    if (current == null) {
+      return;
+    }
+    if (leader != null && !leader.equals(current) && leaderWasDegraded) {
+      replacementTimes.put(leader, timers.now());
+      unevaluatedLeader = leader;
+      evaluationTime = timers.now() + EVALUATION_DELAY * timing.electionTimeout();
+    }
+    if (!current.equals(leader)) {
+      leader = current;
+      exceededSinceTime = Timers.NEVER;
+    }
+    leaderWasDegraded = monitor.isDegraded(current);
+    if (unevaluatedLeader != null && timers.isDue(evaluationTime)) {
+      evaluateReplacement(unevaluatedLeader, current);
+      unevaluatedLeader = null;
+    }
+    if (leaderWasDegraded) {
+      toleranceEndTime = timers.now() + timing.getHoldDownTime();
+    } else if (timers.isDue(toleranceEndTime)) {
+      toleratedLatency = 0;
+    }
+    boolean exceeded =
+        leaderWasDegraded && monitor.estimateLeaderLatency(current) > toleratedLatency;
+    exceededSinceTime = exceeded ? Math.min(exceededSinceTime, timers.now()) : Timers.NEVER;
+    replacementTimes.values().removeIf(time -> timers.isDue(time + timing.getHoldDownTime()));
+  }
+
+  private void evaluateReplacement(Peer former, Peer successor) {
+    if (monitor.isHealthy(former)) {
+      holdDownEndTime = Math.max(holdDownEndTime, timers.now()) + timing.getHoldDownTime();
+      if (monitor.isDegraded(successor)) {
+        toleratedLatency = 2 * monitor.estimateLeaderLatency(successor);
+      }
+    }
+  }
+
+  private boolean isHandoverDue(int extraDelay) {
+    long needlessCount =
+        Math.ceilDiv(Math.max(0, holdDownEndTime - timers.now()), timing.getHoldDownTime());
+    long delay = MIN_DELAY + DELAY_INCREMENT * Math.powExact(needlessCount, 3) + extraDelay;
+    return unevaluatedLeader == null
+        && timers.isDue(exceededSinceTime + delay * timing.electionTimeout());
+  }
+}
