@@ -26,7 +26,9 @@ A leader that hands over to a restarted member moves once. Only the first to sto
 | Random | 22 | 2 | 1.33 |
 
 Warmth cannot choose the standby, since being the standby is what warms a member. A handover still skips a cold standby for a warm
-voter, so a roll with only seconds between restarts costs more changes.
+voter, so a roll with only seconds between restarts costs more changes. Ties first went to the farthest seat alone. Real processes that were
+rolled twice, 4 s apart, then moved the leader at every restart of the second roll: the warm members were the next to stop. Ties now go to the youngest.
+That alone left 9 changes in four simulated rolls. Counting gaps from 2 s instead of 10 s, and the latest of equal ones, makes it 5.
 
 Gossip does not carry restarts, and adding them would multiply its traffic in a roll by five. The balancer instead counts leader
 changes that did not even the counts. Blocking on any one would never end in a site of 400 groups, hence the share of 2%.

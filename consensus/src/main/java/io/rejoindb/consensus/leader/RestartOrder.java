@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.leader;
 
 import io.rejoindb.consensus.model.Timing;
+import java.time.Duration;
 import java.util.stream.LongStream;
 
 /**
@@ -14,6 +15,14 @@ public final class RestartOrder {
   /** A rolling restart that pauses for this many warm-up times has ended. */
   private static final int MAX_PAUSE_FACTOR = 6;
 
+  /** Starts that are closer than this count as simultaneous. */
+  static final long UPTIME_RESOLUTION = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * Of gaps that are equal within this factor, the latest counts: those members surely restarted.
+   */
+  private static final double GAP_MARGIN = 1.25;
+
   private final long maxRestartedUptime;
   private final boolean rollInProgress;
 
@@ -21,16 +30,18 @@ public final class RestartOrder {
   public RestartOrder(LongStream uptimes, Timing timing) {
     long maxUptime = MAX_UPTIME_FACTOR * timing.warmUpTime();
     long[] sorted = uptimes.map(uptime -> Math.min(uptime, maxUptime)).sorted().toArray();
-    long longestGap = timing.warmUpTime(); // Closer starts are those of a cold start.
+    long longestGap = 0;
     long boundary = Long.MIN_VALUE;
     for (int i = 1; i < sorted.length; i++) {
-      if (sorted[i] - sorted[i - 1] > longestGap) {
+      if (sorted[i] - sorted[i - 1]
+          > Math.max(UPTIME_RESOLUTION, (long) (GAP_MARGIN * longestGap))) {
         longestGap = sorted[i] - sorted[i - 1];
         boundary = sorted[i - 1];
       }
     }
     maxRestartedUptime = boundary;
-    rollInProgress = boundary != Long.MIN_VALUE && sorted[0] < getMaxPause(timing);
+    // The starts of a cold start are closer than a warm-up time.
+    rollInProgress = longestGap > timing.warmUpTime() && sorted[0] < getMaxPause(timing);
   }
 
   /** Returns the time without a restart after which a rolling restart counts as ended. */

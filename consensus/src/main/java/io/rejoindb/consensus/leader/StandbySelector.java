@@ -150,22 +150,31 @@ public final class StandbySelector {
             voter -> leaderCounter.countLeadersBeside(getSeat(voter.getPeer().name())));
   }
 
-  /** A rolling restart in ascending or descending seat order reaches the farthest seat last. */
+  /**
+   * A rolling restart that repeats the last order reaches the youngest member last. After a cold
+   * start, one in ascending or descending seat order reaches the farthest seat last.
+   */
   private Comparator<Progress> compareEquals() {
     List<Seat> seats = followers.getMembership().seats();
     int ownIndex = seats.indexOf(getSeat(state.getName()));
+    long maxUptime = streamFollowerUptimes().max().orElse(0);
     return Comparator.comparing(StandbySelector::isCold)
+        .thenComparingLong(voter -> (getUptime(voter) - maxUptime) / RestartOrder.UPTIME_RESOLUTION)
         .thenComparingInt(
             voter -> -Math.abs(seats.indexOf(getSeat(voter.getPeer().name())) - ownIndex));
   }
 
   private RestartOrder inferRestartOrder() {
-    LongStream followerUptimes =
-        followers.getAll().stream()
-            .filter(progress -> !progress.isWitness())
-            .mapToLong(this::getUptime);
+
     return new RestartOrder(
-        LongStream.concat(LongStream.of(timers.now()), followerUptimes), timers.getTiming());
+        LongStream.concat(LongStream.of(timers.now()), streamFollowerUptimes()),
+        timers.getTiming());
+  }
+
+  private LongStream streamFollowerUptimes() {
+    return followers.getAll().stream()
+        .filter(progress -> !progress.isWitness())
+        .mapToLong(this::getUptime);
   }
 
   private long getUptime(Progress progress) {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,12 +52,7 @@ class RollingRestartTest {
     runGroups(60 * SECOND);
     long earlierCount = countLeaderChanges();
 
-    for (Placement placement : placements) {
-      placement.getProcess().stop(100 * MILLISECOND);
-      runGroups(200 * MILLISECOND);
-      placement.healthy().script().restart(placement.name());
-      runGroups(300 * MILLISECOND);
-    }
+    placements.forEach(placement -> restartMember(placement, 300 * MILLISECOND));
 
     long changeCount = countLeaderChanges() - earlierCount;
     long misplacedCount =
@@ -69,6 +65,25 @@ class RollingRestartTest {
     assertThat(changeCount + misplacedCount)
         .as("%d changes, and %d moves left to the balancer", changeCount, misplacedCount)
         .isBetween((long) GROUP_COUNT, (long) (1.4 * GROUP_COUNT));
+  }
+
+  @Test
+  void quickRollsInARowMoveTheLeaderAtEveryFourthRestart() {
+    addGroup(0);
+    long earlierCount = countLeaderChanges();
+
+    for (int i = 0; i < 4; i++) {
+      placements.forEach(placement -> restartMember(placement, 4 * SECOND));
+    }
+
+    assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
+  }
+
+  private void restartMember(Placement placement, long pause) {
+    placement.getProcess().stop(100 * MILLISECOND);
+    runGroups(200 * MILLISECOND);
+    placement.healthy().script().restart(placement.name());
+    runGroups(pause);
   }
 
   /** The first leader of each group has a machine of its own. */
