@@ -198,11 +198,6 @@ public final class Replica {
         data.health.describeMembers());
   }
 
-  /** Returns whether stalls, a slow leader or a recent recovery suggest that CPU time is scarce. */
-  public boolean isShortOfCpu() {
-    return member.isShortOfCpu();
-  }
-
   /** Sets whether this process has compiled a leader's code and filled its caches. */
   public void setWarm(boolean warm) {
     if (member.data != null) {

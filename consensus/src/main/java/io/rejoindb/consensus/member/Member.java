@@ -139,10 +139,6 @@ public final class Member {
     return new MessageRouter(state, timers, shared.peers(), shared.leaderContact(), this);
   }
 
-  public boolean isShortOfCpu() {
-    return timers.isStarved() || shared.silenceTimeout().isExtended();
-  }
-
   public boolean isServing() {
     return data != null && data.leadership.isServing();
   }

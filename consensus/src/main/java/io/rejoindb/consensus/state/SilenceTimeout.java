@@ -55,7 +55,7 @@ public final class SilenceTimeout {
     }
   }
 
-  public boolean isExtended() {
+  private boolean isExtended() {
     return timers.now() < extensionEndTime;
   }
 

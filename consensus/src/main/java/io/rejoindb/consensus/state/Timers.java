@@ -85,7 +85,7 @@ public final class Timers {
     return resumeTime;
   }
 
-  public boolean isStarved() {
+  boolean isStarved() {
     return stallCount == STARVED_STALL_COUNT;
   }
 
