@@ -78,7 +78,7 @@ public final class SimulatedStorage implements ReplicaStorage {
     if (access instanceof VolumeAccess.Data data) {
       applies.submit(() -> {
         if (hasStore()) {
-          HashChainStore store = data.stores().getCurrent();
+          SimulatedStore store = data.stores().getCurrent();
           store.requestFlush();
           if (store.getFlushedIndex().isAfter(durableIndex)) {
             cluster.getEnvironment().counters().increment(RarePath.STORE_FLUSHED_AHEAD_OF_LOG);
