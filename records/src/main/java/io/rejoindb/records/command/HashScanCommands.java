@@ -9,11 +9,12 @@ import io.rejoindb.records.keyspace.HashReplies.Content;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.resp.Reply;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** The commands that list the fields of a hash. */
 final class HashScanCommands {
@@ -64,8 +65,8 @@ final class HashScanCommands {
 
   private static Reply executeHrandfield(KeyspaceReader keyspace, Arguments arguments) {
     if (arguments.getCount() == 2) {
-      List<HashField> fields = pickFields(keyspace, arguments.getKey(), 1);
-      return fields.isEmpty() ? Reply.NULL : Reply.bulk(fields.getFirst().name());
+      List<Reply> names = pickFields(keyspace, arguments.getKey(), 1, false);
+      return names.isEmpty() ? Reply.NULL : names.getFirst();
     }
     long count = arguments.getLong(2);
     boolean withValues = arguments.getCount() == 4 && arguments.getKeyword(3).equals("WITHVALUES");
@@ -75,38 +76,57 @@ final class HashScanCommands {
     if (count < -MAX_RANDOM_COUNT || (withValues && count > Long.MAX_VALUE / 2)) {
       throw new CommandException("ERR value is out of range");
     }
-    // Repetitions share their objects: copying millions of them makes a long garbage collection.
-    IdentityHashMap<HashField, List<Reply>> repliesByField = new IdentityHashMap<>();
-    List<Reply> elements = new ArrayList<>();
-    for (HashField field : pickFields(keyspace, arguments.getKey(), count)) {
-      elements.addAll(
-          repliesByField.computeIfAbsent(
-              field,
-              _ ->
-                  withValues
-                      ? List.of(Reply.bulk(field.name()), Reply.bulk(field.value()))
-                      : List.of(Reply.bulk(field.name()))));
-    }
+    List<Reply> elements = pickFields(keyspace, arguments.getKey(), count, withValues);
     return withValues ? new Reply.Pairs(elements) : Reply.array(elements);
   }
 
   /** Picks {@code count} distinct fields, or minus {@code count} fields with repetition. */
-  private static List<HashField> pickFields(KeyspaceReader keyspace, byte[] key, long count) {
+  private static List<Reply> pickFields(
+      KeyspaceReader keyspace, byte[] key, long count, boolean withValues) {
     List<HashField> sample =
         readSample(keyspace.openHash(key), Math.max(Math.abs(count), SAMPLE_SIZE));
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (count >= 0 || sample.isEmpty()) {
       Collections.shuffle(sample, random);
-      return sample.subList(0, Math.clamp(count, 0, sample.size()));
+      return List.copyOf(
+          viewFields(
+              sample,
+              IntStream.range(0, Math.clamp(count, 0, sample.size())).toArray(),
+              withValues));
     }
     keyspace.countWork(-count * ReplySizes.ELEMENT_OVERHEAD_BYTES);
-    List<HashField> fields = new ArrayList<>();
-    while (fields.size() < -count) {
-      HashField field = sample.get(random.nextInt(sample.size()));
+    int[] indexes = random.ints(-count, 0, sample.size()).toArray();
+    for (int index : indexes) {
+      HashField field = sample.get(index);
       keyspace.countReadBytes((long) field.name().length + field.value().length);
-      fields.add(field);
     }
-    return fields;
+    List<Reply> view = viewFields(sample, indexes, withValues);
+    // The view keeps the whole sample, which only the reservation of a larger reply covers.
+    long sampleBytes =
+        sample.stream()
+            .mapToLong(field ->
+                (long) ReplySizes.ELEMENT_OVERHEAD_BYTES
+                    + field.name().length
+                    + field.value().length)
+            .sum();
+    return sampleBytes < -count * ReplySizes.ELEMENT_OVERHEAD_BYTES ? view : List.copyOf(view);
+  }
+
+  /** Creates each element on demand: millions of live objects make a long garbage collection. */
+  private static List<Reply> viewFields(List<HashField> sample, int[] indexes, boolean withValues) {
+    int elementsPerField = withValues ? 2 : 1;
+    return new AbstractList<>() {
+      @Override
+      public Reply get(int index) {
+        HashField field = sample.get(indexes[index / elementsPerField]);
+        return Reply.bulk(index % elementsPerField == 0 ? field.name() : field.value());
+      }
+
+      @Override
+      public int size() {
+        return indexes.length * elementsPerField;
+      }
+    };
   }
 
   /** Returns at least {@code size} fields, or all. Large hashes are in the order of a checksum. */
