@@ -3,13 +3,21 @@ package io.rejoindb.server.transport;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Ticker;
 import io.rejoindb.records.serving.TaskLoop;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
-/** An event loop as the request path sees it. Two instances for one event loop are equal. */
+/**
+ * An event loop as the request path sees it. Two instances for one event loop are equal. Once the
+ * event loop has shut down, tasks are dropped: workers may report results at any time.
+ */
 public record NettyTaskLoop(EventLoop eventLoop) implements TaskLoop {
   @Override
   public void execute(Runnable task) {
-    eventLoop.execute(task);
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException rejection) {
+      rethrowUnlessShutDown(rejection);
+    }
   }
 
   @Override
@@ -21,7 +29,18 @@ public record NettyTaskLoop(EventLoop eventLoop) implements TaskLoop {
 
   @Override
   public ScheduledTask scheduleTask(long delayNanos, Runnable task) {
-    var timer = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-    return () -> timer.cancel(false);
+    try {
+      var timer = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException rejection) {
+      rethrowUnlessShutDown(rejection);
+      return () -> {};
+    }
+  }
+
+  private void rethrowUnlessShutDown(RejectedExecutionException rejection) {
+    if (!eventLoop.isShutdown()) {
+      throw rejection;
+    }
   }
 }
