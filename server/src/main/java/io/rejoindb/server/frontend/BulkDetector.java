@@ -14,6 +14,11 @@ final class BulkDetector {
   private boolean isPassLarge;
   private long lastLargePassNanos;
 
+  BulkDetector(boolean isBulk, long nowNanos) {
+    this.isBulk = isBulk;
+    lastLargePassNanos = nowNanos;
+  }
+
   boolean isBulk() {
     return isBulk;
   }

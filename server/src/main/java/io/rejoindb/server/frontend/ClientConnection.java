@@ -40,7 +40,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final FlowControl flowControl;
   private final PipelineRefusal pipelineRefusal;
   private final StallMonitor stallMonitor;
-  private final BulkDetector bulkDetector = new BulkDetector();
+  private final BulkDetector bulkDetector;
 
   private volatile ConnectionLoop loop;
   private RequestRouter<Exchange> router;
@@ -60,6 +60,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.loop = loop;
     lastProgressNanos = loop.getNanos();
+    bulkDetector = new BulkDetector(!loop.equals(context.loops().getCoreLoop()), lastProgressNanos);
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     input = new InputQueue(client.memory.input());
     channel.config().setRecvByteBufAllocator(input);

@@ -78,6 +78,14 @@ final class ConnectionLoops {
         : workerLoops.get((int) ((2 * connectionId + 1) % workerLoops.size()));
   }
 
+  /**
+   * Returns the loop for a new connection. Under load that is a bulk loop: a connection cannot move
+   * during its TLS handshake, nor while its first pipeline runs.
+   */
+  ConnectionLoop chooseFirstLoop(long connectionId) {
+    return chooseLoop(connectionId).equals(coreLoop) ? coreLoop : chooseBulkLoop(connectionId);
+  }
+
   /** Uses the worker loops whatever this process's own load is, and starts them ahead of need. */
   void setGroupHot(boolean isHot) {
     isGroupHot = isHot && !workerLoops.isEmpty();

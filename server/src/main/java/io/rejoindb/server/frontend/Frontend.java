@@ -255,7 +255,7 @@ public final class Frontend {
     channel.closeFuture().addListener(_ -> loops.addToConnectionCount(-1));
     loops.recordWork(loops.getCoreLoop(), ConnectionLoops.WORK_PER_CONNECTION, getNanos());
     long id = ++lastConnectionId;
-    ConnectionLoop loop = loops.chooseLoop(id);
+    ConnectionLoop loop = loops.chooseFirstLoop(id);
     loop.adoptChannel(
         channel,
         () -> {

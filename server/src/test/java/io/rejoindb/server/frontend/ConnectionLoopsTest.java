@@ -28,6 +28,23 @@ class ConnectionLoopsTest {
     assertThat(loops.chooseBulkLoop(1)).isNotIn(loops.chooseLoop(1), loops.getCoreLoop());
   }
 
+  @Test
+  void newConnectionsStartOnABulkLoopOnlyUnderLoad() {
+    assertThat(loops.chooseFirstLoop(1)).isEqualTo(loops.getCoreLoop());
+    loops.recordWork(loops.getCoreLoop(), 10_000, System.nanoTime());
+    assertThat(loops.chooseFirstLoop(1)).isEqualTo(loops.chooseBulkLoop(1));
+  }
+
+  @Test
+  void connectionIsBulkUntilTenSecondsAfterItsLastLargePass() {
+    BulkDetector detector = new BulkDetector(false, 0);
+    detector.finishPass(1 << 20, TimeUnit.SECONDS.toNanos(60));
+    detector.finishPass(100, TimeUnit.SECONDS.toNanos(69));
+    assertThat(detector.isBulk()).isTrue();
+    detector.finishPass(100, TimeUnit.SECONDS.toNanos(70));
+    assertThat(detector.isBulk()).isFalse();
+  }
+
   private void runLoad(int... requestCountPerSecond) {
     for (int requestCount : requestCountPerSecond) {
       loops.recordWork(loops.chooseLoop(1), requestCount, System.nanoTime());
