@@ -63,11 +63,11 @@ final class GroupConnections {
     }
   }
 
-  /** Returns the standby's address if a connection to it is ready, and it is not {@code leader}. */
-  @Nullable ServerAddress findConnectedStandby(@Nullable ServerAddress leader) {
+  /** Returns an established connection to the standby, unless that is {@code leader}. */
+  @Nullable Connection findStandbyConnection(@Nullable ServerAddress leader) {
     for (Connection connection : standbyConnections.values()) {
       if (connection.isEstablished() && !connection.address.equals(leader)) {
-        return connection.address;
+        return connection;
       }
     }
     return null;

@@ -172,7 +172,8 @@ final class GroupRouter implements LeaderSearch.Listener {
   private void onLeaderFailed(Throwable cause) {
     routingFailure = cause;
     // The standby holds calls during the election, and redirects them if it does not win.
-    setLeader(connections.findConnectedStandby(leader));
+    Connection standby = connections.findStandbyConnection(leader);
+    setLeader(standby == null ? null : standby.address);
   }
 
   private void setLeader(@Nullable ServerAddress address) {
@@ -198,7 +199,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private void startSearch() {
     if (search == null) {
       search = new LeaderSearch(context, groupId, layout.findKeyInRange(), leader, this);
-      search.start(members);
+      search.start(members, connections.findStandbyConnection(leader));
     }
   }
 

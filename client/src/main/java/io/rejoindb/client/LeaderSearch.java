@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * it, so a silent member or a stale redirect delays nothing.
  *
  * <p>A silent leader, the <em>suspect</em>, is usually only slow, and all its clients notice at the
- * same time. Such a search therefore spares the suspect, starts with one other member, and repeats
- * its probes slowly. Without a suspect, all members are probed at once.
+ * same time. Such a search therefore spares the suspect, starts with the standby, and repeats its
+ * probes slowly. Without a suspect, all members are probed at once.
  */
 final class LeaderSearch {
   /** Receives the results of probes. */
@@ -49,6 +49,10 @@ final class LeaderSearch {
   private final Map<ServerAddress, Connection> connections = new HashMap<>();
   private final @Nullable ServerAddress suspect;
   private final List<ServerAddress> unprobedMembers = new ArrayList<>();
+
+  /** The group's connection to its standby, which the search uses but does not close. */
+  private @Nullable Connection standby;
+
   private @Nullable ServerAddress lastHint;
   private boolean isStopped;
 
@@ -65,24 +69,36 @@ final class LeaderSearch {
     this.listener = listener;
   }
 
-  void start(Collection<ServerAddress> members) {
+  void start(Collection<ServerAddress> members, @Nullable Connection standbyConnection) {
+    standby = standbyConnection;
+    if (standbyConnection != null) {
+      connections.put(standbyConnection.address, standbyConnection);
+      sendProbe(standbyConnection);
+    }
     if (suspect == null) {
       members.forEach(this::addMember);
     } else {
       unprobedMembers.addAll(members);
       unprobedMembers.remove(suspect);
+      unprobedMembers.removeAll(connections.keySet());
       Collections.shuffle(unprobedMembers);
-      addNextMember();
+      if (standbyConnection == null) {
+        addNextMember();
+      } else {
+        scheduleNextMember();
+      }
     }
   }
 
   private void addNextMember() {
     if (!isStopped && !unprobedMembers.isEmpty()) {
       addMember(unprobedMembers.remove(0));
-      context
-          .eventLoop()
-          .schedule(this::addNextMember, SUSPECT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      scheduleNextMember();
     }
+  }
+
+  private void scheduleNextMember() {
+    context.eventLoop().schedule(this::addNextMember, SUSPECT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** Returns whether a new slot map may help. A member that is reachable redirects by itself. */
@@ -97,6 +113,9 @@ final class LeaderSearch {
   }
 
   void addMember(ServerAddress address) {
+    if (standby != null && standby.isClosed()) {
+      connections.remove(standby.address, standby);
+    }
     if (!isStopped && !address.equals(suspect) && !connections.containsKey(address)) {
       connect(address);
     }
@@ -104,7 +123,7 @@ final class LeaderSearch {
 
   void removeMember(ServerAddress address) {
     Connection connection = connections.remove(address);
-    if (connection != null) {
+    if (connection != null && !connection.equals(standby)) {
       connection.close(new IOException("probe of " + address + " cancelled"));
     }
   }

@@ -148,9 +148,9 @@ class RejoinClientTest {
         .containsExactly(List.of("INCRBY", "key", "1"), List.of("RJ.VERSION", "key"));
   }
 
-  @ParameterizedTest(name = "leader killed: {0}")
-  @ValueSource(booleans = {false, true})
-  void switchesToTheStandbyWithoutANewConnection(boolean isKilled) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"handover", "kill", "pause"})
+  void switchesToTheStandbyWithoutANewConnection(String event) throws IOException {
     first.standby = second;
     while (second.countCommands("CLIENT") == 0) {
       client.execute(WRITE);
@@ -163,7 +163,8 @@ class RejoinClientTest {
     int acceptedCount = second.getAcceptedCount();
 
     electLeader(second);
-    if (isKilled) {
+    first.isSilent = event.equals("pause");
+    if (event.equals("kill")) {
       first.close();
     }
 
