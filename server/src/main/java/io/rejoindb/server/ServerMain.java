@@ -39,6 +39,8 @@ public final class ServerMain {
 
   /** Starts the one-time work that needs no configuration. */
   public static void prepareJvm(MemberKind kind) {
+    // SLF4J can fail if one thread creates a logger while another initializes it.
+    LoggerFactory.getILoggerFactory();
     Thread.Builder preloadThreads = Thread.ofPlatform().name("preload").daemon();
     if (kind == MemberKind.DATA) {
       preloadThreads.start(ServerMain::loadNativeCode);
