@@ -44,6 +44,19 @@ class StockClientsTest {
     verifyRollingRestart(cluster, CounterClient.connectLettuce(getAddresses(cluster)));
   }
 
+  /** Lettuce queues the command for its closed connection, for as long as that node is listed. */
+  @Test
+  void lettuceLeavesALeaderThatDoesNotReturn() throws Exception {
+    LocalCluster cluster = startCluster();
+    CounterClient client = clusters.closeLater(CounterClient.connectLettuce(getAddresses(cluster)));
+    String key = KEY_OF_EACH_GROUP.getFirst();
+    assertThat(client.increment().incrementCounter(key)).isOne();
+
+    cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getFirst())).kill();
+
+    assertThat(client.increment().incrementCounter(key)).isEqualTo(2);
+  }
+
   @Test
   void ioredisSeesNoErrorInRollingRestart() throws Exception {
     Path directory = Cli.ROOT.resolve("acceptance/src/test/node");

@@ -9,12 +9,14 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class TopologyReplies {
   private static final int NODE_ID_LENGTH = 20;
 
+  /** By then a former leader has answered every request, so a client may close its connection. */
+  private static final Duration OMISSION_START = Duration.ofSeconds(2);
+
+  /** Lettuce reloads the topology at each attempt to reconnect, which is at least every 30 s. */
+  private static final Duration OMISSION_END = Duration.ofSeconds(60);
+
+  private static final long MAX_REPLY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** All that a group's part of a reply depends on. The leader is the first member. */
-  private record GroupState(GroupId group, Term term, List<MemberAddress> members) {}
+  private record GroupState(
+      GroupId group, Term term, List<MemberAddress> members, List<MemberAddress> formerLeaders) {}
 
   private final Topology topology;
   private final CachedReply<Reply> slots = new CachedReply<>(this::createSlotRange, Reply::array);
@@ -113,7 +124,10 @@ final class TopologyReplies {
 
   private String formatNodeLines(GroupState state) {
     StringBuilder text = new StringBuilder();
-    state.members().forEach(member -> appendNodeLine(text, state, member));
+    // Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted.
+    state.members().stream()
+        .filter(member -> !state.formerLeaders().contains(member))
+        .forEach(member -> appendNodeLine(text, state, member));
     return text.toString();
   }
 
@@ -137,6 +151,14 @@ final class TopologyReplies {
         .append('\n');
   }
 
+  private boolean hasRecentlyLed(MemberAddress member) {
+    return !member.name().equals(topology.getSelf().name())
+        && topology
+            .findTimeSinceLeading(member.name())
+            .filter(time -> time.compareTo(OMISSION_START) > 0 && time.compareTo(OMISSION_END) < 0)
+            .isPresent();
+  }
+
   private List<Reply> getSlotBounds(GroupId group) {
     SlotRange range = topology.getLayout().getSlotRange(group);
     return List.of(Reply.integer(range.first()), Reply.integer(range.last()));
@@ -151,6 +173,7 @@ final class TopologyReplies {
     private final Map<GroupId, Part<T>> parts = new HashMap<>();
     private @Nullable Reply reply;
     private long revision;
+    private long assemblyNanos;
 
     CachedReply(Function<GroupState, T> partBuilder, Function<List<T>, Reply> assembler) {
       this.partBuilder = partBuilder;
@@ -159,7 +182,10 @@ final class TopologyReplies {
 
     synchronized Reply getReply() {
       long currentRevision = topology.getRevision();
-      if (reply == null || revision != currentRevision) {
+      if (reply == null
+          || revision != currentRevision
+          || System.nanoTime() - assemblyNanos > MAX_REPLY_AGE_NANOS) {
+        assemblyNanos = System.nanoTime();
         revision = currentRevision;
         reply =
             assembler.apply(topology.getLayout().getGroups().stream().map(this::getPart).toList());
@@ -168,7 +194,13 @@ final class TopologyReplies {
     }
 
     private T getPart(GroupId group) {
-      GroupState state = new GroupState(group, topology.getTerm(group), getMembers(group));
+      List<MemberAddress> members = getMembers(group);
+      GroupState state =
+          new GroupState(
+              group,
+              topology.getTerm(group),
+              members,
+              members.stream().skip(1).filter(TopologyReplies.this::hasRecentlyLed).toList());
       Part<T> part = parts.get(group);
       if (part == null || !part.state().equals(state)) {
         part = new Part<>(state, partBuilder.apply(state));

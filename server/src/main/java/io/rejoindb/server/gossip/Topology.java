@@ -7,10 +7,13 @@ import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -29,6 +32,7 @@ public final class Topology {
   private final GroupId ownGroup;
   private final Function<MemberName, Optional<Address>> configuredAddresses;
   private final AtomicReferenceArray<@Nullable GroupView> views;
+  private final Map<MemberName, Long> replacementNanosByLeader = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
 
@@ -132,6 +136,12 @@ public final class Topology {
     return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
   }
 
+  /** Returns how long ago another member last replaced {@code name} as a leader, if one has. */
+  public Optional<Duration> findTimeSinceLeading(MemberName name) {
+    return Optional.ofNullable(replacementNanosByLeader.get(name))
+        .map(nanos -> Duration.ofNanos(System.nanoTime() - nanos));
+  }
+
   /** Returns the address that the leader of its group has published for {@code name}. */
   public Optional<Address> findAddress(MemberName name) {
     return layout
@@ -182,6 +192,9 @@ public final class Topology {
     GroupView current = findView(view.group());
     if (current != null && !view.isNewerThan(current)) {
       return false;
+    }
+    if (current != null && !current.leader().name().equals(view.leader().name())) {
+      replacementNanosByLeader.put(current.leader().name(), System.nanoTime());
     }
     views.set(view.group().value(), view);
     revision.incrementAndGet();
