@@ -108,27 +108,13 @@ public final class RecordService {
     return requests;
   }
 
-  /** Creates this replica's one {@link ShadowService}, and returns its request path. */
-  public RequestService createShadow(TaskLoop loop, AgreedClock clock) {
+  /** Creates this replica's one {@link ShadowService}. */
+  public ShadowService createShadow(TaskLoop loop, AgreedClock clock) {
     ShadowService created =
-        new ShadowService(options.toServingOptions(clock), loop, workers, requests::reportFailure);
+        new ShadowService(
+            options.toServingOptions(clock), () -> store, loop, workers, requests::reportFailure);
     shadow = created;
-    return created.getRequestService();
-  }
-
-  /** Starts a new session of the shadow, if a store has opened. */
-  public void renewShadowSession() {
-    RocksStateStore current = store;
-    if (current != null) {
-      requireNonNull(shadow, "createShadow was not called").renewSession(current);
-    }
-  }
-
-  public void stopShadowSession() {
-    ShadowService current = shadow;
-    if (current != null) {
-      current.stopSession();
-    }
+    return created;
   }
 
   /**
@@ -210,7 +196,10 @@ public final class RecordService {
     @Override
     public void onClosing() {
       stopServing();
-      stopShadowSession();
+      ShadowService current = shadow;
+      if (current != null) {
+        current.stopSession();
+      }
     }
 
     @Override

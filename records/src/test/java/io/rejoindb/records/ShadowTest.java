@@ -7,6 +7,7 @@ import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
+import io.rejoindb.records.serving.ShadowService;
 import io.rejoindb.records.store.CacheMissException;
 import io.rejoindb.records.store.RowStore;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ShadowTest extends ServingFixture {
   private final ThreadLoop shadowLoop = new ThreadLoop();
   private final AtomicInteger clockReadCount = new AtomicInteger();
+  private ShadowService shadow;
   private TestConnection mirror;
 
   @BeforeEach
@@ -27,13 +29,14 @@ class ShadowTest extends ServingFixture {
           clockReadCount.incrementAndGet();
           return AgreedTime.ofMillis(follower.timeMillis.get());
         };
-    mirror = new TestConnection(follower.service.createShadow(shadowLoop, clock));
-    follower.service.renewShadowSession();
+    shadow = follower.service.createShadow(shadowLoop, clock);
+    mirror = new TestConnection(shadow.getRequestService());
+    shadow.renewSession();
   }
 
   @AfterEach
   void stopShadow() {
-    follower.service.stopShadowSession();
+    shadow.stopSession();
     mirror.close();
     shadowLoop.close();
   }
@@ -65,9 +68,9 @@ class ShadowTest extends ServingFixture {
 
     client.call("SET a 2");
     long expectedVersion = getVersion("a");
-    follower.service.renewShadowSession();
+    shadow.renewSession();
     failOver();
-    leader.service.stopShadowSession();
+    shadow.stopSession();
 
     assertThat(readCachedVersion(leader)).isEqualTo(expectedVersion);
     assertThat(client.call("GET a")).isEqualTo("2");
@@ -79,7 +82,7 @@ class ShadowTest extends ServingFixture {
   void neitherWaitsForNorSweepsAnExpiredKey() throws InterruptedException {
     client.call("SET a 1 PX 100");
     follower.catchUpWith(leader).timeMillis.addAndGet(1_000);
-    follower.service.renewShadowSession();
+    shadow.renewSession();
 
     assertThat(mirror.call("GET a")).startsWith("NOTAPPLIED");
     assertThat(mirror.call("SET b 1")).isEqualTo("OK");
@@ -93,7 +96,7 @@ class ShadowTest extends ServingFixture {
     follower.catchUpWith(leader).reopenFromCheckpoint();
     assertThat(mirror.call("GET a")).isEqualTo("NOT_LEADER");
 
-    follower.service.renewShadowSession();
+    shadow.renewSession();
 
     assertThat(mirror.call("GET a")).isEqualTo("1");
   }

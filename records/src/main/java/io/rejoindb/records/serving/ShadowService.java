@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second request path, in which a standby executes mirrored requests against its own store. It
@@ -25,6 +27,7 @@ public final class ShadowService {
   private static final History HISTORY = History.createInitial(new HistoryId(new UUID(0, 0)));
 
   private final RequestService requests;
+  private final Supplier<@Nullable RowStore> storeSupplier;
   private final AtomicLong sessionCount = new AtomicLong();
 
   /**
@@ -35,9 +38,11 @@ public final class ShadowService {
    */
   public ShadowService(
       ServingOptions options,
+      Supplier<@Nullable RowStore> storeSupplier,
       TaskLoop loop,
       Workers workers,
       Consumer<Throwable> storeFailureHandler) {
+    this.storeSupplier = storeSupplier;
     Consumer<Throwable> failureHandler =
         failure -> {
           if (failure instanceof IOException) {
@@ -51,10 +56,13 @@ public final class ShadowService {
     return requests;
   }
 
-  /** Starts a session with new writer state. The cache of {@code store} keeps its rows. */
-  public void renewSession(RowStore store) {
-    requests.startServing(
-        new ServingSession(sessionCount.incrementAndGet(), HISTORY, TERM, LogIndex.ZERO), store);
+  /** Starts a session with new writer state, if there is a store. Its cache keeps its rows. */
+  public void renewSession() {
+    RowStore store = storeSupplier.get();
+    if (store != null) {
+      requests.startServing(
+          new ServingSession(sessionCount.incrementAndGet(), HISTORY, TERM, LogIndex.ZERO), store);
+    }
   }
 
   public void stopSession() {

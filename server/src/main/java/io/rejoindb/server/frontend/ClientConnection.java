@@ -167,7 +167,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void abort() {
-    Channels.closeAtOnce(channel);
+    if (!isClosed) {
+      loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_ABORTED, 1);
+      Channels.closeAtOnce(channel);
+    }
   }
 
   void onLeaderChanged() {

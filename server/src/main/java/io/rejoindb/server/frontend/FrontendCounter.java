@@ -5,6 +5,7 @@ public enum FrontendCounter {
   CONNECTIONS_ACCEPTED("Client connections accepted."),
   CONNECTIONS_REJECTED("Client connections closed because too many were open."),
   CONNECTIONS_EVICTED("Client connections closed because they kept scarce memory unused."),
+  CONNECTIONS_ABORTED("Client connections closed because a forwarded write got no reply."),
   COMMANDS("Commands received."),
   HOLDS("Times that a connection held its requests until a leader was known."),
   REQUESTS_MIRRORED("Requests of which the standby got a copy."),

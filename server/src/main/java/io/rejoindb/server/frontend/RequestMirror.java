@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.RequestSampler;
 import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ public final class RequestMirror {
   /** Mirrors to {@code channel}, which has no framing, until it closes. */
   public void startMirroring(Channel channel) {
     channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), PREAMBLE));
-    target = new Target(channel, new RequestSampler(System.nanoTime()));
+    target =
+        new Target(channel, new RequestSampler(new NettyTaskLoop(channel.eventLoop()).getNanos()));
   }
 
   /** Returns whether {@code request} was mirrored. Nothing is queued for a standby that lags. */

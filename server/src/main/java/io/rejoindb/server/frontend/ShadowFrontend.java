@@ -10,7 +10,6 @@ import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.transport.NettyTaskLoop;
-import io.rejoindb.server.transport.PeerTransport;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,13 +50,12 @@ public final class ShadowFrontend {
   public void acceptChannel(Channel channel) {
     channel.config().setAutoRead(false);
     channel.pipeline().addLast(new EarlyInput());
-    PeerTransport.removeFraming(channel);
     ConnectionLoop loop = context.loops().getCoreLoop();
     Runnable serveChannel =
         () -> {
           channel
               .pipeline()
-              .addLast(new ReplySink(), new ClientConnection(context, loop, channel, 0));
+              .addLast(new ReplySink(loop), new ClientConnection(context, loop, channel, 0));
           if (channel.isOpen()) {
             channel.pipeline().remove(EarlyInput.class);
           }
@@ -70,20 +68,27 @@ public final class ShadowFrontend {
   }
 
   private static final class ReplySink extends ChannelOutboundHandlerAdapter {
-    private long idleNanos = System.nanoTime();
+    private final ConnectionLoop loop;
+    private long idleNanos;
+
+    ReplySink(ConnectionLoop loop) {
+      this.loop = loop;
+      idleNanos = loop.getNanos();
+    }
 
     @Override
     public void write(
         ChannelHandlerContext handlerContext, Object message, ChannelPromise promise) {
       ByteBuf replies = (ByteBuf) message;
-      long nowNanos = System.nanoTime();
+      long nowNanos = loop.getNanos();
       long delayNanos =
           Math.max(0, idleNanos - nowNanos)
               + TimeUnit.SECONDS.toNanos(replies.readableBytes()) / REPLY_BYTES_PER_SECOND;
       idleNanos = nowNanos + delayNanos;
       replies.release();
       if (delayNanos <= MAX_REPLY_BURST_NANOS) {
-        promise.trySuccess();
+        // Not within this call: a socket completes no write before the flush.
+        handlerContext.executor().execute(promise::trySuccess);
       } else {
         handlerContext
             .executor()

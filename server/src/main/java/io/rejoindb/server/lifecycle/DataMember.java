@@ -9,7 +9,6 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
-import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
@@ -37,6 +36,7 @@ import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.transport.NettyTaskLoop;
+import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
@@ -104,7 +104,14 @@ final class DataMember implements Member {
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     warmer = new StandbyWarmer(node, records, frontend);
-    forwardingLinks = new ForwardingLinks(node, topology, frontend);
+    forwardingLinks =
+        new ForwardingLinks(
+            node.getName(), node.getEventLoop(), node.getConnector()::connect, topology, frontend);
+    node.getConnector()
+        .accept(
+            Purpose.FORWARDING,
+            channel ->
+                forwardingLinks.acceptChannel(PeerConnector.getRemote(channel).name(), channel));
   }
 
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
@@ -154,9 +161,7 @@ final class DataMember implements Member {
     DurableState state = volume.getState();
     LogSummary log = volume.getLogSummary();
     node.logEvent(LifecycleEvent.GENERATION_OPENED, describeVolume(state, log));
-    Core newCore =
-        node.getCoreHost()
-            .createCore(group, MemberKind.DATA, new Observer(state.generations().getLast()));
+    Core newCore = node.getCoreHost().createCore(group, MemberKind.DATA, new Observer());
     ThreadedReplicaStorage storage =
         new ThreadedReplicaStorage(
             volume,
@@ -273,12 +278,6 @@ final class DataMember implements Member {
   }
 
   private final class Observer implements CoreObserver {
-    private final GenerationId generation;
-
-    Observer(GenerationId generation) {
-      this.generation = generation;
-    }
-
     @Override
     public void onViewChanged(CoreView previous, CoreView current) {
       ServingSession session = current.session();
@@ -289,7 +288,7 @@ final class DataMember implements Member {
           records.startServing(session);
         }
       }
-      forwardingLinks.onViewChanged(current, generation);
+      forwardingLinks.onViewChanged(current);
       if (!Objects.equals(previous.leader(), current.leader())) {
         gossip.onLeaderChanged(current.leader());
       }

@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.serving.ForwardedReply;
@@ -16,10 +18,8 @@ import io.rejoindb.records.serving.ForwardingReceiver;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
-import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.NettyTaskLoop;
-import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.Purpose;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * core's event loop, except for its construction.
  */
 public final class ForwardingLinks {
-  private final NodeHandle node;
+  private final MemberName name;
   private final Frontend frontend;
   private final StandbyDialer dialer;
   private final List<Forwarder> forwarders = new ArrayList<>();
@@ -42,35 +42,44 @@ public final class ForwardingLinks {
   /** The latest connection to the standby, until a forwarder takes it. */
   private @Nullable OutboundLink unusedLink;
 
-  public ForwardingLinks(NodeHandle node, Topology topology, Frontend frontend) {
-    this.node = node;
+  private @Nullable Membership membership;
+
+  public ForwardingLinks(
+      MemberName name,
+      EventLoop eventLoop,
+      StandbyDialer.Connector connector,
+      Topology topology,
+      Frontend frontend) {
+    this.name = name;
     this.frontend = frontend;
     dialer =
         new StandbyDialer(
-            node,
+            eventLoop,
+            connector,
             Purpose.FORWARDING,
             (standby, channel) -> unusedLink = new OutboundLink(standby, channel));
-    Runnable notifyReceivers = () -> receivers.forEach(ForwardingReceiver::onLeaderChanged);
-    node.addViewListener(_ -> notifyReceivers.run());
-    topology.addOwnLeaderListener(notifyReceivers);
-    node.getConnector().accept(Purpose.FORWARDING, this::acceptChannel);
+    topology.addOwnLeaderListener(() -> receivers.forEach(ForwardingReceiver::onLeaderChanged));
   }
 
-  /** Must be called before clients are redirected to a new leader in {@code view}. */
-  public void onViewChanged(CoreView view, GenerationId generation) {
+  /** Must be called after the record service knows {@code view}, and before the topology does. */
+  public void onViewChanged(CoreView view) {
+    membership = view.membership();
     if (!view.isServing() && unusedLink != null) {
       dialer.detachChannel();
-      unusedLink.startForwarder(generation);
+      unusedLink.startForwarder();
       unusedLink = null;
     }
     dialer.onViewChanged(view);
     forwarders.removeIf(Forwarder::isFinished);
     forwarders.forEach(
         forwarder -> forwarder.onViewChanged(view.isServing(), view.leader(), view.membership()));
+    receivers.forEach(ForwardingReceiver::onLeaderChanged);
   }
 
-  private void acceptChannel(Channel channel) {
-    ForwardingReceiver receiver = frontend.createForwardingReceiver(new InboundLink(node, channel));
+  /** Receives forwarded requests from the authenticated process {@code sender}. */
+  public void acceptChannel(MemberName sender, Channel channel) {
+    ForwardingReceiver receiver =
+        frontend.createForwardingReceiver(new InboundLink(sender, channel));
     receivers.add(receiver);
     channel
         .pipeline()
@@ -91,21 +100,25 @@ public final class ForwardingLinks {
 
   private final class OutboundLink implements Forwarder.Link {
     private final StandbyHint standby;
+    private final GenerationId generation;
     private final Channel channel;
     private @Nullable Forwarder forwarder;
 
     OutboundLink(StandbyHint standby, Channel channel) {
       this.standby = standby;
+      // This process is serving, so it holds its own seat.
+      generation =
+          requireNonNull(requireNonNull(requireNonNull(membership).findSeat(name)).generation())
+              .id();
       this.channel = channel;
       // The kernel must not deliver requests that the forwarder has given up.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
       channel.pipeline().addLast(new FrameHandler(this::handleFrame));
     }
 
-    void startForwarder(GenerationId generation) {
+    void startForwarder() {
       Forwarder started =
-          new Forwarder(
-              node.getName(), generation, standby, new NettyTaskLoop(node.getEventLoop()), this);
+          new Forwarder(name, generation, standby, new NettyTaskLoop(channel.eventLoop()), this);
       forwarder = started;
       forwarders.add(started);
       if (!channel.isOpen()) {
@@ -136,12 +149,18 @@ public final class ForwardingLinks {
     }
   }
 
-  private record InboundLink(NodeHandle node, Channel channel) implements ForwardingReceiver.Link {
+  private final class InboundLink implements ForwardingReceiver.Link {
+    private final MemberName sender;
+    private final Channel channel;
+
+    InboundLink(MemberName sender, Channel channel) {
+      this.sender = sender;
+      this.channel = channel;
+    }
+
     @Override
     public boolean isVoter(GenerationId generation) {
-      Membership membership = node.getView(node.getGroups().getFirst()).membership();
-      return membership != null
-          && membership.isVoter(PeerConnector.getRemote(channel).name(), generation);
+      return membership != null && membership.isVoter(sender, generation);
     }
 
     @Override

@@ -4,16 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.rejoindb.server.transport.Channels;
-import io.rejoindb.server.transport.PeerConnector;
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Passes each received frame to a consumer, and closes the connection on any failure. */
 final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final Logger LOG = LoggerFactory.getLogger(FrameHandler.class);
-
   private final Consumer<ByteBuf> frameConsumer;
 
   FrameHandler(Consumer<ByteBuf> frameConsumer) {
@@ -31,7 +26,7 @@ final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
-      LOG.warn("closing the connection to {}", PeerConnector.getRemote(context.channel()), cause);
+      context.fireExceptionCaught(cause); // The end of the pipeline logs it.
     }
     Channels.closeAtOnce(context.channel());
   }

@@ -2,15 +2,10 @@ package io.rejoindb.server.standby;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.rejoindb.consensus.clock.AgreedTime;
-import io.rejoindb.records.RecordService;
-import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.records.serving.ShadowService;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.frontend.FrontendCounter;
 import io.rejoindb.server.frontend.ShadowFrontend;
-import io.rejoindb.server.node.GroupClock;
-import io.rejoindb.server.transport.Channels;
-import io.rejoindb.server.transport.NettyTaskLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a standby's shadow session for as long as a leader mirrors to it. It has a thread of its
  * own, so that code which runs for the first time does not delay the core.
  */
-final class MirrorReceiver {
+public final class MirrorReceiver {
   /** Ten times the invocations after which the JVM first compiles a method. */
   private static final long WARM_COMMAND_COUNT = 2_000;
 
@@ -28,8 +23,8 @@ final class MirrorReceiver {
   /** The session, and with it the row cache, outlasts the election that follows a leader's end. */
   private static final int MAX_UNCONNECTED_RENEWAL_COUNT = 10;
 
-  private final EventLoop eventLoop = Channels.createEventLoop("shadow");
-  private final RecordService records;
+  private final EventLoop eventLoop;
+  private final ShadowService service;
   private final ShadowFrontend shadow;
   private final Runnable onWarm;
   private volatile @Nullable Channel channel;
@@ -38,19 +33,17 @@ final class MirrorReceiver {
   private boolean isRenewing;
   private int unconnectedRenewalCount;
 
-  /** {@code onWarm} runs on any thread, and possibly more than once. */
-  MirrorReceiver(RecordService records, Frontend frontend, GroupClock clock, Runnable onWarm) {
-    this.records = records;
+  /** {@code onWarm} runs on {@code eventLoop}, the loop of {@code service}, and more than once. */
+  public MirrorReceiver(
+      ShadowService service, Frontend frontend, EventLoop eventLoop, Runnable onWarm) {
+    this.service = service;
+    this.eventLoop = eventLoop;
     this.onWarm = onWarm;
-    RequestService requests =
-        records.createShadow(
-            new NettyTaskLoop(eventLoop),
-            () -> AgreedTime.ofMillis(clock.getCorrectedTime().toEpochMilli()));
-    shadow = new ShadowFrontend(frontend, requests, eventLoop);
+    shadow = new ShadowFrontend(frontend, service.getRequestService(), eventLoop);
   }
 
   /** Serves {@code accepted} instead of the previous connection. */
-  void acceptChannel(Channel accepted) {
+  public void acceptChannel(Channel accepted) {
     closeChannel();
     channel = accepted;
     eventLoop.execute(() -> {
@@ -68,19 +61,15 @@ final class MirrorReceiver {
     }
   }
 
-  void stopThread() {
-    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-  }
-
   private void renewSession() {
     Channel current = channel;
     unconnectedRenewalCount = current != null && current.isOpen() ? 0 : unconnectedRenewalCount + 1;
     isRenewing = unconnectedRenewalCount <= MAX_UNCONNECTED_RENEWAL_COUNT;
     if (!isRenewing) {
-      records.stopShadowSession();
+      service.stopSession();
       return;
     }
-    records.renewShadowSession();
+    service.renewSession();
     if (shadow.getMetrics().getCount(FrontendCounter.COMMANDS) >= WARM_COMMAND_COUNT) {
       onWarm.run();
     }

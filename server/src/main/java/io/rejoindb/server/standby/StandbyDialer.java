@@ -1,22 +1,32 @@
 package io.rejoindb.server.standby;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.server.node.CoreView;
-import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.HandshakeException;
+import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.transport.Rejection;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection from a serving leader to its standby. Confined to the core's event loop. */
-final class StandbyDialer {
+public final class StandbyDialer {
   private static final long RETRY_DELAY_MILLIS = 1_000;
 
-  private final NodeHandle node;
+  /** Opens an authenticated connection, like {@link PeerConnector#connect}. */
+  public interface Connector {
+    CompletableFuture<Channel> connect(Purpose purpose, MemberName name, Address address);
+  }
+
+  private final EventLoop eventLoop;
+  private final Connector connector;
   private final Purpose purpose;
   private final BiConsumer<StandbyHint, Channel> onConnected;
   private @Nullable StandbyHint target;
@@ -25,13 +35,18 @@ final class StandbyDialer {
   /** Counts the changes of {@link #target}, to invalidate earlier attempts. */
   private long targetNumber;
 
-  StandbyDialer(NodeHandle node, Purpose purpose, BiConsumer<StandbyHint, Channel> onConnected) {
-    this.node = node;
+  public StandbyDialer(
+      EventLoop eventLoop,
+      Connector connector,
+      Purpose purpose,
+      BiConsumer<StandbyHint, Channel> onConnected) {
+    this.eventLoop = eventLoop;
+    this.connector = connector;
     this.purpose = purpose;
     this.onConnected = onConnected;
   }
 
-  void onViewChanged(CoreView view) {
+  public void onViewChanged(CoreView view) {
     StandbyHint standby = view.isServing() && !view.isStandby() ? view.standby() : null;
     if (!Objects.equals(standby, target)) {
       target = standby;
@@ -54,7 +69,7 @@ final class StandbyDialer {
     if (standby == null || number != targetNumber) {
       return;
     }
-    node.getConnector()
+    connector
         .connect(purpose, standby.name(), standby.address())
         .whenComplete((connected, failure) -> {
           if (failure != null) {
@@ -78,7 +93,6 @@ final class StandbyDialer {
   }
 
   private void scheduleRetry(long number) {
-    node.getEventLoop()
-        .schedule(() -> connectToTarget(number), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    eventLoop.schedule(() -> connectToTarget(number), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

@@ -1,12 +1,17 @@
 package io.rejoindb.server.standby;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.Purpose;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +36,12 @@ public final class StandbyWarmer {
     this.records = records;
     this.frontend = frontend;
     group = node.getGroups().getFirst();
-    dialer = new StandbyDialer(node, Purpose.MIRROR, (_, channel) -> startMirroring(channel));
+    dialer =
+        new StandbyDialer(
+            node.getEventLoop(),
+            node.getConnector()::connect,
+            Purpose.MIRROR,
+            (_, channel) -> startMirroring(channel));
     if (node.getConfig().get(Settings.WARM_UP_LEADERS)) {
       node.getConnector().accept(Purpose.MIRROR, this::acceptChannel);
       node.addViewListener(this::onViewChanged);
@@ -72,13 +82,25 @@ public final class StandbyWarmer {
       return;
     }
     if (receiver == null) {
-      MirrorReceiver created =
-          new MirrorReceiver(records, frontend, node.getGroupClock(), this::markWarm);
-      node.getEventLoop().terminationFuture().addListener(_ -> created.stopThread());
-      receiver = created;
+      receiver = createReceiver();
     }
     receiver.acceptChannel(channel);
+    PeerTransport.removeFraming(channel);
     startWarmUpTimer();
+  }
+
+  private MirrorReceiver createReceiver() {
+    EventLoop eventLoop = Channels.createEventLoop("shadow");
+    node.getEventLoop()
+        .terminationFuture()
+        .addListener(_ -> eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    AgreedClock clock =
+        () -> AgreedTime.ofMillis(node.getGroupClock().getCorrectedTime().toEpochMilli());
+    return new MirrorReceiver(
+        records.createShadow(new NettyTaskLoop(eventLoop), clock),
+        frontend,
+        eventLoop,
+        this::markWarm);
   }
 
   /** At a low request rate, the process is as warm after this time as a leader would be. */

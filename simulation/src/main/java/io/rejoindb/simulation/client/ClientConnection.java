@@ -76,6 +76,9 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
     if (hasIndependentWrites) {
       addHandshakeCommand("CLIENT CAPA independent-writes");
     }
+    if (random.drawChance(0.2)) {
+      addHandshakeCommand("RJ.STANDBY");
+    }
     List<Watermark> watermarks = cluster.getWatermarks().listWatermarks();
     if (!watermarks.isEmpty() && random.drawChance(0.2)) {
       Watermark seen = watermarks.getLast();

@@ -73,6 +73,7 @@ public final class Workload implements Observer {
     checks.requireConsistentStore();
     listConnections().forEach(ClientConnection::close);
     checks.requireReleasedResources();
+    hosts.listHosts().forEach(ServingHost::recordTotals);
   }
 
   @Override
@@ -81,6 +82,16 @@ public final class Workload implements Observer {
       hosts.getHost(core.getProcess()).requestFormat(format);
     }
     scheduleBurst(core, session, plan.burstInterval() / 16);
+  }
+
+  /** A leader that hands over gets requests to hold and to forward. */
+  @Override
+  public void onServingStopped(CoreHost core) {
+    for (int count = core.getStandby() == null ? 0 : 2 * plan.clientCount(); count > 0; count--) {
+      loop.schedule(
+          random.drawLogUniform(MILLISECOND, 200 * MILLISECOND),
+          () -> sendPipeline(core.getProcess()));
+    }
   }
 
   /** Some acknowledged positions reach the other groups, as by gossip. */

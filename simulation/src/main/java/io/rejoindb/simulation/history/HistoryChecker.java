@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   private final Map<HistoryId, CommittedPath> paths = new LinkedHashMap<>();
   private final Map<Long, Step> lastStepsByWriteId = new HashMap<>();
   private final Set<ConnectionHistory> busyConnections = new LinkedHashSet<>();
+
+  private final Set<Step> stepsAfterTheirReply = new HashSet<>();
 
   /** The writes that have no result yet, by their first command. */
   private final Map<List<String>, Operation> openWrites = new HashMap<>();
@@ -114,6 +117,9 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
               timeMillis,
               new Step.Execution(operation, write.reply(), write.isSnapshotRead()));
       operation.executions.add(step);
+      if (operation.reply != null) {
+        stepsAfterTheirReply.add(step);
+      }
     }
     lastStepsByWriteId.put(entry.writeId(), step);
   }
@@ -174,6 +180,10 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
       if (write.isRefused()) {
         throw new Violation(
             "RefusedWritesNeverApply", write + " commits after the reply " + write.reply);
+      }
+      if (stepsAfterTheirReply.contains(step)) {
+        throw new Violation(
+            "ReadsResolveUnknownOutcomes", write + " is executed after the reply " + write.reply);
       }
       PipelineOrder.checkWrite(path, write);
     }

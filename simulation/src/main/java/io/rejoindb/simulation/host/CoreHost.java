@@ -53,6 +53,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private @Nullable LeaderHint leader;
   private @Nullable ServingSession session;
   private @Nullable StandbyHint standby;
+  private @Nullable Membership latestMembership;
   private @Nullable ClockAgreement clockAgreement;
   private long deadline;
   private long timerTime = NOT_SCHEDULED;
@@ -131,6 +132,10 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   public @Nullable StandbyHint getStandby() {
     return standby;
+  }
+
+  public @Nullable Membership getMembership() {
+    return latestMembership;
   }
 
   public @Nullable LeaderHint getLeader() {
@@ -256,6 +261,8 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void setMembership(Membership membership) {
     endpoint.setMembership(membership);
+    latestMembership = membership;
+    cluster.notifyObservers(observer -> observer.onViewChanged(this));
   }
 
   @Override
@@ -288,6 +295,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void onStandbyChanged(@Nullable StandbyHint newStandby) {
     standby = newStandby;
+    cluster.notifyObservers(observer -> observer.onViewChanged(this));
     if (session != null) {
       recordDecision(() -> "names the standby " + newStandby);
     }

@@ -44,6 +44,9 @@ public interface Observer {
 
   default void onLeaderChanged(CoreHost core) {}
 
+  /** The core's standby or membership has changed. */
+  default void onViewChanged(CoreHost core) {}
+
   /** The core's process exits after {@code gracePeriod}. */
   default void onShutdownStarted(CoreHost core, long gracePeriod) {}
 

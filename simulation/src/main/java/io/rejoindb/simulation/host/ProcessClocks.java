@@ -45,7 +45,7 @@ public final class ProcessClocks {
     return loop.getTime() + monotonicOffset;
   }
 
-  long readWallMicros() {
+  public long readWallMicros() {
     return (getCorrectUnixTime() + wallSkew) / MICROSECOND;
   }
 

@@ -9,6 +9,7 @@ import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.fault.FaultMix;
+import io.rejoindb.simulation.fault.RepeatedHandovers;
 import io.rejoindb.simulation.fault.WallClockFaults;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -42,6 +43,9 @@ public final class SeededRun {
   public static RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
     SeededRun run = new SeededRun(environment, scope);
+    if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
+      run.group.cluster().addObserver(new RepeatedHandovers(environment));
+    }
     RunResult result = RunResult.capture(seed, environment, run::execute);
     FaultMix.DamagePolicy policy = run.plan.faults().damagePolicy();
     environment.counters().increment(policy);

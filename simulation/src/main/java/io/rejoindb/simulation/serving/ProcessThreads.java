@@ -3,6 +3,9 @@ package io.rejoindb.simulation.serving;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.Environment;
@@ -82,6 +85,15 @@ final class ProcessThreads implements Workers {
       return process.readClock() + worker.elapsedTime;
     }
     return process.readClock();
+  }
+
+  ChannelHandler createFailureHandler() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        reportFailure(cause);
+      }
+    };
   }
 
   /** Ends the run from outside the present task, whose callers may catch anything. */

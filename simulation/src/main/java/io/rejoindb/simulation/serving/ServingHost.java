@@ -1,24 +1,30 @@
 package io.rejoindb.simulation.serving;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.consensus.clock.AgreedClock;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.records.serving.ShadowService;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.RowStore;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.frontend.FrontendCounter;
 import io.rejoindb.server.frontend.LocalReplica;
 import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.server.node.CoreView;
+import io.rejoindb.server.standby.MirrorReceiver;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
@@ -34,6 +40,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production frontend and request path of one data member's process. */
@@ -55,18 +63,21 @@ public final class ServingHost implements LocalReplica {
   private final RequestService requests;
   private final Topology topology;
   private final Frontend frontend;
+  private final StandbyHost standbyHost;
   private final List<Runnable> sessionListeners = new ArrayList<>();
 
   /** Every store that a session has used. */
   private final Set<MemoryRowStore> stores = new LinkedHashSet<>();
 
+  private CoreView view = CoreView.createEmpty(GROUP);
   private boolean isDraining;
 
   ServingHost(
       Cluster cluster,
       ReplicaProcess process,
       ServingSettings settings,
-      ServingHosts.Listener listener) {
+      ServingHosts.Listener listener,
+      Function<ReplicaProcess, ServingHost> hostFinder) {
     this.process = process;
     this.settings = settings;
     environment = cluster.getEnvironment();
@@ -76,11 +87,7 @@ public final class ServingHost implements LocalReplica {
     port = new SimulatedPort(cluster, coreLoop, listener);
     requests =
         new RequestService(
-            new ServingOptions(
-                settings.maxQueueDelay(),
-                settings.maxLoopWorkBytes(),
-                settings.tokenPolicy(),
-                port),
+            createOptions(port),
             port,
             new NettyTaskLoop(random.nextBoolean() ? coreLoop : threads.createEventLoop()),
             threads,
@@ -96,19 +103,36 @@ public final class ServingHost implements LocalReplica {
             requests,
             coreLoop,
             _ -> threads.createEventLoop());
+    SimulatedEventLoop shadowLoop = threads.createEventLoop();
+    AgreedClock shadowClock =
+        () -> AgreedTime.ofMillis(process.getClocks().readWallMicros() / 1_000);
+    ShadowService shadow =
+        new ShadowService(
+            createOptions(shadowClock),
+            this::findShadowRows,
+            new NettyTaskLoop(shadowLoop),
+            threads,
+            threads::reportFailure);
+    standbyHost =
+        new StandbyHost(
+            cluster,
+            process,
+            threads,
+            coreLoop,
+            topology,
+            frontend,
+            new MirrorReceiver(shadow, frontend, shadowLoop, () -> {}),
+            other -> hostFinder.apply(other).standbyHost);
+  }
+
+  private ServingOptions createOptions(AgreedClock clock) {
+    return new ServingOptions(
+        settings.maxQueueDelay(), settings.maxLoopWorkBytes(), settings.tokenPolicy(), clock);
   }
 
   public SimulatedChannel acceptConnection(SimulatedChannel.RemoteEnd client) {
     SimulatedChannel channel = new SimulatedChannel(client, settings.socketBufferBytes());
-    channel
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
-              @Override
-              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                threads.reportFailure(cause);
-              }
-            });
+    channel.pipeline().addLast(threads.createFailureHandler());
     coreLoop.register(channel).addListener(_ -> frontend.addChannel(channel));
     return channel;
   }
@@ -132,7 +156,9 @@ public final class ServingHost implements LocalReplica {
   public void checkClosedConnection() {
     if (frontend.getMetrics().getCount(FrontendCounter.CONNECTIONS_EVICTED) > 0) {
       environment.counters().increment(ServingPath.CONNECTION_EVICTED);
-    } else if (!isDraining && stores.stream().noneMatch(MemoryRowStore::isClosed)) {
+    } else if (!isDraining
+        && frontend.getMetrics().getCount(FrontendCounter.CONNECTIONS_ABORTED) == 0
+        && stores.stream().noneMatch(MemoryRowStore::isClosed)) {
       throw new Violation(
           "EveryRequestIsAnswered", process + " closes a connection without a reason");
     }
@@ -145,18 +171,67 @@ public final class ServingHost implements LocalReplica {
         && stores.stream().allMatch(store -> store.getOpenViewCount() == 0);
   }
 
-  void startServing(CoreHost core, ServingSession session) {
+  private @Nullable RowStore findShadowRows() {
+    CoreHost core = process.getCore();
+    return core == null || core.isClosed() || core.getIdentity().volumeUse() != VolumeUse.OWN
+        ? null
+        : useRows(core);
+  }
+
+  private RowStore useRows(CoreHost core) {
     MemoryRowStore rows = core.getStorage().getRows();
-    rows.useRowCache(
-        () -> interleaveApply(core), () -> random.drawChance(settings.missProbability()));
-    stores.add(rows);
+    if (stores.add(rows)) {
+      rows.useRowCache(
+          () -> interleaveApply(core), () -> random.drawChance(settings.missProbability()));
+    }
+    return rows;
+  }
+
+  /**
+   * Does what the server does after the record service, and before the topology, has learned of a
+   * change.
+   */
+  void updateView(CoreHost core) {
+    if (core.getIdentity().volumeUse() == VolumeUse.OWN) {
+      view =
+          core.isClosed()
+              ? CoreView.createEmpty(GROUP)
+              : new CoreView(
+                  GROUP,
+                  core.getSession(),
+                  core.getLeader(),
+                  core.getStandby(),
+                  core.getMembership());
+      threads.runOnThread(coreLoop, () -> standbyHost.onViewChanged(view));
+    }
+  }
+
+  /** Ends the process's peer connections, and adds its totals to those of the run. */
+  void recordExit() {
+    standbyHost.closeSocketsAtExit();
+    recordTotals();
+  }
+
+  /** Counts which of the frontend's paths this process has reached. */
+  public void recordTotals() {
+    Stream.of(
+            FrontendCounter.REQUESTS_MIRRORED,
+            FrontendCounter.REQUESTS_FORWARDED,
+            FrontendCounter.CONNECTIONS_ABORTED)
+        .filter(counter -> frontend.getMetrics().getCount(counter) > 0)
+        .forEach(environment.counters()::increment);
+  }
+
+  void startServing(CoreHost core, ServingSession session) {
     port.setCore(core);
-    requests.startServing(session, rows);
+    requests.startServing(session, useRows(core));
+    updateView(core);
     sessionListeners.forEach(Runnable::run);
   }
 
   void stopServing(CoreHost core) {
     requests.stopServing();
+    updateView(core);
     sessionListeners.forEach(Runnable::run);
     if (core.isClosed()) {
       setLeader(null);
@@ -165,7 +240,7 @@ public final class ServingHost implements LocalReplica {
   }
 
   void setLeader(@Nullable LeaderHint leader) {
-    topology.setOwnLeader(leader);
+    threads.runOnThread(coreLoop, () -> topology.setOwnLeader(leader));
   }
 
   void onApplied() {
@@ -202,6 +277,11 @@ public final class ServingHost implements LocalReplica {
   @Override
   public CompletableFuture<Optional<Watermark>> fetchWatermark() {
     return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public @Nullable StandbyHint findStandby() {
+    return view.standby();
   }
 
   @Override

@@ -37,14 +37,16 @@ public final class ServingHosts implements Observer {
 
   /** Returns the host of {@code process}, which must be a running data member. */
   public ServingHost getHost(ReplicaProcess process) {
-    return hosts.computeIfAbsent(
-        process,
-        _ -> {
-          ServingHost host = new ServingHost(cluster, process, settings, listener);
-          CoreHost core = process.getCore();
-          host.setLeader(core == null ? null : core.getLeader());
-          return host;
-        });
+    ServingHost host = hosts.get(process);
+    if (host == null) {
+      host = new ServingHost(cluster, process, settings, listener, this::getHost);
+      hosts.put(process, host);
+      CoreHost core = process.getCore();
+      if (core != null) {
+        onLeaderChanged(core);
+      }
+    }
+    return host;
   }
 
   public List<ServingHost> listHosts() {
@@ -63,7 +65,13 @@ public final class ServingHosts implements Observer {
 
   @Override
   public void onLeaderChanged(CoreHost core) {
+    onViewChanged(core);
     notifyHost(core, host -> host.setLeader(core.getLeader()));
+  }
+
+  @Override
+  public void onViewChanged(CoreHost core) {
+    notifyHost(core, host -> host.updateView(core));
   }
 
   @Override
@@ -78,7 +86,10 @@ public final class ServingHosts implements Observer {
 
   @Override
   public void onProcessExited(ReplicaProcess process, ExitCause cause) {
-    hosts.remove(process);
+    ServingHost host = hosts.remove(process);
+    if (host != null) {
+      host.recordExit();
+    }
   }
 
   private void notifyHost(CoreHost core, Consumer<ServingHost> notification) {
