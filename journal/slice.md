@@ -44,3 +44,45 @@ outstanding, at a write p99 of about 0.15, 0.4 and 1.6 s. The load is 775. The l
 timeout, heartbeat interval and chaining were chosen by reasoning, and not compared with the defaults.
 
 Matching `"newState":"PRIMARY"` counted 20 leader changes per group: the other members log those words too.
+
+## Baseline
+
+18 groups on 28 AMD EPYC VMs with 4 vCPUs, and 120 clients on 15 more, in the order of the table. Each roll took 120 s of a 138 s measurement, under
+`key-value` with Zipf keys. Traffic crossed tunnels in user space, with a round trip of 2 ms or more; they use the VMs' CPUs. Steal was 1 to 3% on the median server, and 8 to 27%
+on the worst. c4fbff9 is release 0.1.0.
+
+| Run | Write p50, p99 | Worst group's p99 | Read p99 | Stall | Slowest write at a leader change: median, worst | Elsewhere: median | Changes per group | Most leaders on a machine | Probe p99: median, worst machine | Failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-c4fbff9 | 7.8; 31 | 57 | 26 | 117 | 118; 410 | 20 | 2.2 | 2 | 15; 25 | 0 | 0 |
+| 02-etcd | 14; 44 | 52 | 55 | 70 | 230; 856 | 49 | 2.3 | 2 | 21; 34 | 0 | 0 |
+| 03-mongodb (invalid) | 51; Infinity | Infinity | Infinity | 1,762 | 5,700; Infinity | 200 | 2 | 2 | 20; 40 | 45723 | 0 |
+| 04-c4fbff9 | 7.3; 22 | 28 | 19 | 89 | 95; 421 | 17 | 1.6 | 2 | 13; 22 | 0 | 0 |
+| 05-etcd | 12; 37 | 41 | 45 | 66 | 224; 407 | 47 | 2.2 | 2 | 19; 27 | 0 | 0 |
+| 06-mongodb | 46; 10,748 | Infinity | 10,748 | 1,132 | 4,254; Infinity | 183 | 1.9 | 1 | 18; 22 | 13695 | 0 |
+| 07-c4fbff9 | 7.5; 22 | 34 | 18 | 138 | 102; 379 | 17 | 1.8 | 2 | 15; 28 | 0 | 0 |
+| 08-etcd | 13; 40 | 56 | 51 | 70 | 229; 256 | 41 | 2.2 | 2 | 20; 36 | 0 | 0 |
+| 09-mongodb+half | 21; 754 | 2,966 | 635 | 516 | 463; 3,707 | 66 | 2.1 | 1 | 19; 102 | 0 | 0 |
+
+Times are in ms. The histories had 20 million operations. Run 3 lacks one of 15 generators, which had found no violation but was ended while it wrote its file:
+an overloaded system needs more than 15 s to drain and read back, so the default is now 30 s. Run 6 repeated the restart times of run 3.
+
+| Each run of c4fbff9 | 1 | 4 | 7 |
+| --- | --- | --- | --- |
+| Worst group's write p99, as a multiple of etcd's in the next run | 1.1 | 0.7 | 0.6 |
+| Handovers after SIGTERM | 23 | 18 | 19 |
+| Their slowest write: median; worst | 144; 410 | 125; 421 | 123; 379 |
+| Other leader changes during the measurement | 17 | 9 | 14 |
+| Their slowest write: median; worst | 107; 365 | 67; 137 | 77; 285 |
+
+| Mean per replica in the last 10 s, at the full load | c4fbff9 | etcd 3.5.16 | MongoDB 8.3.7 |
+| --- | --- | --- | --- |
+| Cores | 0.20 | 0.34 | 0.57 |
+| Memory, MiB | 87 | 133 | 318 |
+| Sockets | 62 | 150 | 750 |
+
+- **etcd is the peer to beat.** Its groups stall for less time than ours, and its slowest write at a change is mostly the client's timeout.
+- **MongoDB does not carry this load on these machines,** so its figures measure a backlog and not its handovers. Even at half the load, a window without a leader change
+  had a write of 7 s. A deployment would give it larger machines, or use majority reads, which are not linearizable.
+- **The machines' own p99 is 13 to 15 ms** beside RejoinDB, and a window without a leader change has a slowest write of 17 to 20 ms. No handover can score below that.
+- One clock drifted by 6.5 ms per run, to 95 ms. Offsets are measured once per run, so a stall can be wrong by about 5 ms.
+- Steady runs, SIGKILL, the random order, `orders` and TLS were not measured on the slice.

@@ -84,7 +84,7 @@ def create_parser():
             ("--warm-up", 32, "seconds of load before the measurement"),
             ("--roll", 120, "measured seconds in which every member restarts"),
             ("--settle", 18, "measured seconds after those"),
-            ("--read-back", 15, "seconds in which to read back and check"),
+            ("--read-back", 30, "seconds in which to read back and check"),
             ("--first-number", 1, "the number of the first run, in its directory's name"),
         ],
     )
