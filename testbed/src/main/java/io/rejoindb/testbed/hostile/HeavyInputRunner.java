@@ -160,14 +160,12 @@ public final class HeavyInputRunner {
     IntFunction<List<Object>> createPair =
         index -> List.of("{user" + index / BATCH_SIZE + "}" + index, "v");
     long otherKeyCount = readKeyCount();
-    // A tenth of the keys shows how long writing all of them takes.
-    long startMillis = System.currentTimeMillis();
-    runBatches(MILLION / 10, ":1", List.of("MSETEX", BATCH_SIZE), createPair, "EX", 3_600);
-    long expiryMillis = startMillis + 15 * (System.currentTimeMillis() - startMillis);
-    runBatches(MILLION, ":1", List.of("MSETEX", BATCH_SIZE), createPair, "PXAT", expiryMillis);
-    long delayMillis = expiryMillis - System.currentTimeMillis();
-    if (delayMillis < 0) {
-      throw new IOException("the keys expired " + -delayMillis + " ms before all were written");
+    // All keys must be written before the first expires, however long that takes.
+    long delayMillis = -1;
+    for (long lifetimeMillis = 15_000; delayMillis < 0; lifetimeMillis *= 2) {
+      long expiryMillis = System.currentTimeMillis() + lifetimeMillis;
+      runBatches(MILLION, ":1", List.of("MSETEX", BATCH_SIZE), createPair, "PXAT", expiryMillis);
+      delayMillis = expiryMillis - System.currentTimeMillis();
     }
     Thread.sleep(delayMillis);
     Step scan =

@@ -1,0 +1,48 @@
+# Small requests beside heavy traffic
+
+The target: beside any legal traffic, small requests on another connection keep a p99 of 25 ms, and there is no election.
+With the memory budget and the new request path, the seeded generator still gave 36 to 270 ms on a busy 32-core VM.
+An independent review then sent 44 further kinds of large requests to real processes, with heaps of 1 GiB and 256 MiB.
+
+## What the budgets missed
+
+Both budgets counted rows. Every miss was a command whose cost is not in proportion to the rows that it reads.
+The waits are the longest of a small request, on the busy VM, one run each.
+
+| Input | Before | Cause | Change | After |
+| --- | --- | --- | --- | --- |
+| Replays of `RJ.ONCE HRANDFIELD -600000 WITHVALUES` | 256 MiB: two leaders ran out of memory. 1 GiB: an election. | 11 MB were reserved, and decoded into millions of objects. | A remembered reply has at most 200,000 elements. | An error |
+| `RJ.TXN` of 21,000 `LCS IDX` | 2.1 s, an election | Computed replies were counted only at the end of the transaction. | Each command's reply is measured when it returns. | An error, 36 ms |
+| One `CONFIG GET` of 131,000 patterns | 343 ms, an election | It ran on the core's loop: load was judged after a request, not before. | Bulk loops | 13 to 42 ms |
+| 800 `INCRBYFLOAT 1e4900` | 435 ms | Quadratic arithmetic was not counted. | It is counted. | 18 to 61 ms |
+| 12 `HRANDFIELD -600000 WITHVALUES` | 394 ms | Millions of live objects | The reply is a view of an `int[]`. | 84 ms |
+
+A wrong guess for the last row: sharing one object among the repetitions. The wait rose to 889 ms, probably because
+G1 must track every reference from a humongous array to a young object.
+
+A limit on the arguments of local commands was rejected, since a pipeline of smaller ones costs the same. Decoding a
+remembered reply lazily would need no limit, but a second decoder.
+
+## The collector
+
+`benchmarks/driver fairness --inputs NOTHING,GENERATOR` at 2141fdc, on an idle AMD EPYC VM with 32 vCPUs, one run each:
+
+| GC threads, pause goal | p99 ms | Maximum ms | Leader's pauses: total s | Longest ms | Over 15 ms |
+| --- | --- | --- | --- | --- | --- |
+| 2, 40 ms | 64 | 322 | 3.0 | 73 | 82 |
+| 8, 40 ms | 48 | 186 | 1.2 | 39 | 15 |
+| 8, 10 ms | 51 | 215 | 2.0 | 32 | 20 |
+| 2, 10 ms | 55 | 318 | 5.0 | 41 | 21 |
+| 8, 15 ms, regions of 4 MiB | 63 | 167 | 1.7 | 33 | 21 |
+| Shenandoah, 4 threads | 56 | 187 | 0.5 | 103 | 10 |
+
+More threads help, and a lower goal only adds pauses. Any explicit `ParallelGCThreads` makes G1 use all of them even for
+a heap of 32 MiB, so the option is now unset, and `HeapSizePerGCThread` gives 2 to 16.
+
+The guess that the collector was the whole tail was wrong: Shenandoah had the same p99.
+
+## New connections
+
+A connection cannot change its loop while replies are pending. A burst of 200 that each send a short pipeline of large
+reads therefore stayed beside the small requests. Under load, new connections now start on the bulk loops. An old, light
+connection that turns to such a pipeline still runs it where it is.
