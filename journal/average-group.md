@@ -91,6 +91,23 @@ so only leases remove them.
 The round trip of the first roofline, 0.17 ms, is between two vCPUs. On the idle VM the same kind of probe took 0.04 to 0.06 ms
 and 20 µs of CPU a message, probably because both ends stayed on one vCPU. The floor therefore depends on placement.
 
+## Third round
+
+The earlier floors were sums of probes. A [C model of the whole group](async-log-writes.md), with the same threads and messages but no database, needs
+0.23 to 0.27 cores, with a write p99 of 1.2 to 1.5 ms and a read p99 of 0.5 to 0.6. A target of 0.35 cores leaves 0.1 for Java, RocksDB and the witness.
+
+| Change | Result |
+| --- | --- |
+| A frame and its length share one buffer, from eight that the event loop reuses; a read of exactly one frame skips the cumulator | 0.76 and 0.85 cores to 0.67 and 0.78, beside seven other groups |
+| Desugared records, a training without the client, and shorter JIT delays | About 0.05 to 0.1 cores each in such runs: [start-cost.md](start-cost.md) |
+| Native AIO on the event loop | [Rejected](async-log-writes.md): it can block the loop |
+
+Alternating with 0.1.0 on 8 vCPUs, and together with the new request path, the group went from 0.56, 0.60 and 0.57 cores to 0.59, 0.50 and 0.47.
+That is less than the single gains suggested, and the first pair shows none. The p99s did not improve. The mix at top throughput had
+389, 715 and 593 thousand operations/s without these changes, and 669, 712 and 531 with them, in runs of 2 s.
+
+In a warm profile, 45% of the core threads' samples and 71% of the log writers' are now in the kernel, and no Java method has 1%.
+
 ## Still open
 
 - A warm group's p99 is about 3 to 5 ms for writes where the floor is under 1 ms.
