@@ -136,6 +136,7 @@ final class GroupConnections {
 
   private void onConnectionClosed(Connection connection, Throwable cause) {
     openConnections.remove(connection);
+    standbyConnections.values().remove(connection);
     if (leaderConnections.values().remove(connection)) {
       leaderFailureListener.accept(cause);
     }

@@ -61,6 +61,10 @@ final class FakeServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    closeConnections();
+  }
+
+  void closeConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }

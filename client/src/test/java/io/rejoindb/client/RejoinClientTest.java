@@ -174,6 +174,21 @@ class RejoinClientTest {
   }
 
   @Test
+  void reconnectsToAStandbyThatRestartedAndThenLeads() throws IOException {
+    first.standby = second;
+    while (second.countCommands("RJ.STANDBY") == 0) {
+      client.execute(WRITE);
+    }
+    second.closeConnections();
+    while (first.countCommands("RJ.STANDBY") < 3) {
+      client.execute(WRITE);
+    }
+    electLeader(second);
+
+    assertThat(client.submit(WRITE)).succeedsWithin(Duration.ofSeconds(15));
+  }
+
+  @Test
   void leavesARedirectCycle() {
     first.leader = second;
     second.leader = first;
