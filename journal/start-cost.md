@@ -73,7 +73,8 @@ nor shadow execution.
 | Loaded with it, CPU s | 6.76, 5.61, 6.00 | Not run |
 
 Both features then took part of the gain back. With default settings, side by side on a busy VM, an idle start took 2.36, 2.15 and 2.24 s against 0.1.0's 3.08,
-2.92 and 3.00; the core thread had risen to 0.88 s. One loaded start took 9.3 s against 6.4, because that member became the standby.
+2.92 and 3.00; the core thread had risen to 0.88 s. Under load, the first member to restart became the standby, and took 9.3 and 10.9 s
+against 6.4 and 8.5. The second and third took 5.7 and 6.0 s against 7.3 and 7.6.
 
 ## Rejected: no read rounds for a young follower
 
