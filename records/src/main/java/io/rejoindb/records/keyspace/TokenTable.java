@@ -193,12 +193,12 @@ public final class TokenTable {
   private void scheduleRun(TokenStream stream) {
     if (!stream.isRunScheduled) {
       stream.isRunScheduled = true;
-      stream.runGeneration = metadata.tokenGeneration;
+
       streamsWithPendingRuns.add(stream);
     }
   }
 
-  /** Starts a new generation if the current one has lasted a window. No run may be pending. */
+  /** Starts a new generation if the current one has lasted a window. */
   void advanceTime(long elapsedMillis) {
     metadata.tokenGenerationAgeMillis += elapsedMillis;
     if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()) {
@@ -226,6 +226,7 @@ public final class TokenTable {
       }
       overlay.putRow(
           createRunKey(metadata.tokenGeneration, stream.id, stream.highestNumber), run.array());
+      stream.runGeneration = metadata.tokenGeneration;
       stream.pendingRun.clear();
       stream.isRunScheduled = false;
     }

@@ -1,0 +1,47 @@
+package io.rejoindb.records.keyspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.resp.Reply;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TokenTableTest {
+  private static final TokenResult RESULT = TokenResult.of(0, 7, Reply.OK);
+
+  private final KeyspaceWriter keyspace =
+      new KeyspaceWriter(
+          new RowOverlay(new MemoryRowStore(Map.of(), LogIndex.ZERO, () -> false).getLatestRows()),
+          TokenPolicy.DEFAULT);
+  private final TokenTable tokens = keyspace.getTokens();
+
+  @Test
+  void keepsARunThatWasScheduledInThePreviousGeneration() {
+    // A rollback leaves the entry empty, so it is not sealed.
+    addResult(1);
+    keyspace.rollBackRequest();
+    tokens.advanceTime(TokenPolicy.DEFAULT.window().toMillis());
+
+    addResult(3);
+    keyspace.sealEntry();
+    addResult(2);
+    keyspace.sealEntry();
+
+    assertThat(tokens.findResults(createToken(1))).isEmpty();
+    assertThat(tokens.findResults(createToken(2))).hasSize(1);
+    assertThat(tokens.findResults(createToken(3))).hasSize(1);
+  }
+
+  private void addResult(long number) {
+    keyspace.beginRequest(null);
+    tokens.addResult(createToken(number), RESULT);
+  }
+
+  private static byte[] createToken(long number) {
+    return ByteBuffer.allocate(25).put((byte) 1).putLong(17, number).array();
+  }
+}
