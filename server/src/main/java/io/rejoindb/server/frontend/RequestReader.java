@@ -64,9 +64,13 @@ final class RequestReader {
     return reservation.isWaiting();
   }
 
-  /** Makes the next {@link #readExchange} refuse the request that waits for memory. */
+  /**
+   * Makes the next {@link #readExchange} refuse the request that waits for memory. A transaction is
+   * refused first, so that {@code MULTI}, {@code EXEC} and {@code DISCARD} always fit in the
+   * allowance.
+   */
   void endWaitForMemory() {
-    isWaitOver = true;
+    isWaitOver = !client.transaction.tryRefuse(OVERLOAD_ERROR);
   }
 
   /**

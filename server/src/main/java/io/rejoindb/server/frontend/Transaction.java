@@ -35,6 +35,9 @@ final class Transaction {
   private long watchedBytes;
   private boolean hasFailed;
 
+  /** The reply to {@code EXEC} once the queue and the watched keys have been dropped. */
+  private @Nullable Reply refusal;
+
   Transaction(MemoryAccount account) {
     reservation = account.createReservation();
   }
@@ -62,6 +65,23 @@ final class Transaction {
     reservation.release();
   }
 
+  /**
+   * Frees the memory and makes {@code EXEC} reply {@code error}. Returns false if none was held.
+   */
+  boolean tryRefuse(Reply error) {
+    if (reservation.getBytes() == 0) {
+      return false;
+    }
+    unwatchKeys();
+    if (queue != null) {
+      queue.clear();
+    }
+    sizeBytes = 0;
+    reservation.release();
+    refusal = error;
+    return true;
+  }
+
   Reply begin() {
     if (isOpen()) {
       markFailed();
@@ -86,6 +106,7 @@ final class Transaction {
   void unwatchKeys() {
     watchSet = null;
     watchedBytes = 0;
+    refusal = null;
   }
 
   /** Makes an open transaction abort at {@code EXEC}, because one of its commands was refused. */
@@ -115,7 +136,7 @@ final class Transaction {
         hasFailed
             ? Exchange.ofReply(
                 Reply.error("EXECABORT Transaction discarded because of previous errors."))
-            : createExchange(commands);
+            : refusal != null ? Exchange.ofRefusal(refusal) : createExchange(commands);
     discard();
     return exchange;
   }
@@ -134,7 +155,7 @@ final class Transaction {
       return Exchange.ofRefusal(
           Reply.error("ERR the transaction exceeds the limit of " + MAX_SIZE_BYTES + " bytes"));
     }
-    if (queue != null && !hasFailed) {
+    if (queue != null && !hasFailed && refusal == null) {
       queue.add(command);
       sizeBytes += commandBytes;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.resp.Reply;
 import java.io.EOFException;
 import java.io.IOException;
@@ -147,6 +148,33 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     client.call("DISCARD");
     await().until(() -> getReservedBytes(observer) == 0);
+  }
+
+  @Test
+  void endsATransactionWhoseExecLacksMemory() throws IOException {
+    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofMillis(100), 100, 0, 0), false);
+    server.replica.startServing();
+    server.replica.stopCommitting();
+    // This write holds the overdraft for as long as it is uncommitted.
+    client.send("SET b " + "x".repeat(10_000));
+    await().until(server.replica::hasUncommittedProposal);
+
+    // For some of these lengths, SET fits in the allowance and EXEC does not.
+    List<RespSocket> sockets = new ArrayList<>();
+    int allowanceBytes = MemoryUse.REQUESTS.getAllowanceBytes();
+    for (int length = allowanceBytes - 600; length < allowanceBytes; length += 50) {
+      sockets.add(server.connect());
+      sockets.getLast().send("MULTI", "SET c " + "x".repeat(length), "EXEC", "PING");
+    }
+
+    List<List<String>> replies = new ArrayList<>();
+    for (RespSocket socket : sockets) {
+      replies.add(socket.receive(4));
+    }
+    assertThat(replies).extracting(List::getLast).containsOnly("PONG");
+    assertThat(replies)
+        .anyMatch(each ->
+            each.get(1).equals("QUEUED") && each.get(2).startsWith("-NOTAPPLIED overload:"));
   }
 
   @Test
