@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -26,6 +27,15 @@ public final class VersionEpochs {
   private static final RowKey HISTORY_ROW =
       RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'h'));
 
+  /** Holds the term of the last leader that has skipped versions. Without it, that is term 1. */
+  private static final RowKey TERM_ROW =
+      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 't'));
+
+  /**
+   * Exceeds the versions in one leader's uncommitted entries. Half a range lasts 2 million terms.
+   */
+  private static final long VERSIONS_PER_TERM = 1 << 24;
+
   private VersionEpochs() {}
 
   /** Returns the epoch of the highest version in the checkpoint in {@code directory}. */
@@ -49,6 +59,21 @@ public final class VersionEpochs {
     long offset = id.getLeastSignificantBits() & OFFSET_MASK;
     metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;
     overlay.putRow(HISTORY_ROW, encodedId);
+    overlay.deleteRow(TERM_ROW);
+  }
+
+  /**
+   * Skips the versions that the leaders of earlier terms may have put into entries that this log
+   * lacks. A forced recovery can still commit those entries.
+   */
+  public static void enterTerm(Term term, KeyspaceWriter keyspace) {
+    byte[] row = keyspace.overlay.getValue(TERM_ROW);
+    long termCount = term.value() - (row == null ? 1 : ByteBuffer.wrap(row).getLong());
+    if (termCount > 0) {
+      keyspace.getMetadata().lastVersion += termCount * VERSIONS_PER_TERM;
+      keyspace.overlay.putRow(
+          TERM_ROW, ByteBuffer.allocate(Long.BYTES).putLong(term.value()).array());
+    }
   }
 
   private static int getEpoch(long version) {

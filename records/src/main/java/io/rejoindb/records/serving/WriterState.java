@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowReader;
 
@@ -17,6 +18,7 @@ record WriterState(
     rows.setStoredRows(snapshot);
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
+    VersionEpochs.enterTerm(context.session().term(), keyspace);
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
     return new WriterState(keyspace, overlay, meter, rows);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowOverlay;
@@ -33,6 +34,15 @@ class VersionEpochsTest {
   }
 
   @Test
+  void leadersThatLackEachOthersEntriesIssueDistinctVersions() {
+    long uncommittedCount = 1_000_000;
+
+    assertThat(allocateInTerms(2)).isGreaterThan(allocateInTerms(1) + uncommittedCount);
+    assertThat(allocateInTerms(1, 3)).isGreaterThan(allocateInTerms(2) + uncommittedCount);
+    assertThat(allocateInTerms(2, 3, 3)).isEqualTo(allocateInTerms(3) + 2);
+  }
+
+  @Test
   void successorsOfOneAncestorStartFarApart() {
     long[] versions =
         LongStream.generate(() -> allocateInEach(initial, initial.advanceToEpoch(1, random)))
@@ -58,6 +68,17 @@ class VersionEpochsTest {
   void versionsOfEpoch127AreExactAsDoubles() {
     assertThat(allocateInEach(initial.advanceToEpoch(127, random)) + 5 * YEAR_OF_WRITES)
         .isLessThan(1L << 53);
+  }
+
+  private long allocateInTerms(long... terms) {
+    KeyspaceWriter keyspace =
+        new KeyspaceWriter(new RowOverlay(store.getLatestRows()), initial, TokenPolicy.DEFAULT);
+    long version = 0;
+    for (long term : terms) {
+      VersionEpochs.enterTerm(new Term(term), keyspace);
+      version = keyspace.allocateVersion();
+    }
+    return version;
   }
 
   /** From an empty store, allocates a version in a session of each history. Returns the last. */
