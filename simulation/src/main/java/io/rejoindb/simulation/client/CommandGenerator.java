@@ -20,7 +20,7 @@ final class CommandGenerator {
   /** By their first letter, the keys mostly hold hashes, a number and strings. */
   static final List<String> KEY_NAMES = List.of("h0", "h1", "n0", "s0", "s1");
 
-  private static final int MAX_CHUNKED_VALUE_COUNT = 10;
+  private static final int MAX_CHUNKED_VALUE_COUNT = 25;
 
   /**
    * The model cannot know when a time to live ends, so those that end within a run are absolute.
@@ -147,7 +147,7 @@ final class CommandGenerator {
   private int drawLength() {
     int length = random.drawChance(0.3) ? random.nextInt(maxValueBytes) : 0;
     return length > WorkloadPlan.ValueSize.STREAMED.getMaxBytes()
-            && (random.nextBoolean() || remainingChunkedValueCount-- <= 0)
+            && (random.drawChance(0.6) || remainingChunkedValueCount-- <= 0)
         ? 0
         : length;
   }

@@ -29,6 +29,7 @@ import java.util.Map;
  */
 public final class Workload implements Observer {
   private static final int MAX_PENDING_OPERATION_COUNT = 60;
+  private static final long REDUCED_BURST_INTERVAL = 100 * MILLISECOND;
 
   private final Cluster cluster;
   private final EventLoop loop;
@@ -139,7 +140,7 @@ public final class Workload implements Observer {
       if (random.drawChance(0.05)) {
         host.setGroupHot(random.nextBoolean());
       }
-      scheduleBurst(core, session, plan.burstInterval());
+      scheduleBurst(core, session, isLoadReduced() ? REDUCED_BURST_INTERVAL : plan.burstInterval());
     }
   }
 
@@ -155,14 +156,16 @@ public final class Workload implements Observer {
         index < connections.size() ? connections.get(index) : openConnection(process);
     if (connection.listPendingOperations().size() < MAX_PENDING_OPERATION_COUNT) {
       int length =
-          operationCount < plan.maxOperationCount()
-              ? (int) random.drawLogUniform(1, plan.maxPipelineLength() + 1L)
-              : 1;
+          isLoadReduced() ? 1 : (int) random.drawLogUniform(1, plan.maxPipelineLength() + 1L);
       operationCount += connection.sendPipeline(generator.drawPipeline(length)).size();
     }
     if (random.drawChance(0.02)) {
       loop.schedule(random.drawLogUniform(100 * MICROSECOND, 100 * MILLISECOND), connection::close);
     }
+  }
+
+  private boolean isLoadReduced() {
+    return operationCount >= plan.maxOperationCount();
   }
 
   private ClientConnection openConnection(ReplicaProcess process) {

@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param burstInterval the mean time between two bursts of requests to one leader
  * @param maxPipelineLength the most operations that a client sends at once
- * @param maxOperationCount after this many operations, only single ones are sent
+ * @param maxOperationCount after this many operations, the load is light
  * @param initialFormat the format that the first leader activates; later ones follow during the run
  */
 public record WorkloadPlan(
@@ -49,21 +49,17 @@ public record WorkloadPlan(
     }
   }
 
-  public static WorkloadPlan draw(SeededRandom random) {
+  public static WorkloadPlan draw(SeededRandom random, boolean isHeavy) {
     ValueSize valueSize =
-        random.drawChance(0.06)
+        isHeavy && random.drawChance(0.3)
             ? ValueSize.CHUNKED
-            : random.drawChance(0.35) ? ValueSize.STREAMED : ValueSize.SHORT;
-    return draw(random, valueSize, random.drawChance(0.4));
-  }
-
-  public static WorkloadPlan draw(SeededRandom random, ValueSize valueSize, boolean isHeavy) {
+            : random.nextBoolean() ? ValueSize.STREAMED : ValueSize.SHORT;
     boolean isUpgraded = random.drawChance(valueSize == ValueSize.CHUNKED ? 0.6 : 0.15);
     return new WorkloadPlan(
-        random.drawLogUniform(25 * MILLISECOND, (isHeavy ? 100 : 300) * MILLISECOND),
+        random.drawLogUniform(25 * MILLISECOND, 300 * MILLISECOND) / (isHeavy ? 5 : 1),
         isHeavy ? random.nextInt(2, 7) : 2,
         isHeavy ? random.drawElement(List.of(4, 12, 40)) : 3,
-        valueSize == ValueSize.CHUNKED ? 400 : 1_200,
+        valueSize == ValueSize.CHUNKED ? 500 : 1_500,
         random.nextInt(1, CommandGenerator.PARTITIONS.size() + 1),
         valueSize,
         isUpgraded

@@ -74,6 +74,31 @@ public record FaultMix(
         random.drawChance(0.15));
   }
 
+  /** Draws faults that keep the group serving most of the time, under changing leaders. */
+  public static FaultMix drawLeaderChanges(SeededRandom random) {
+    return new FaultMix(
+        List.of(
+            FaultKind.TRANSFER_LEADERSHIP,
+            FaultKind.TRANSFER_LEADERSHIP,
+            FaultKind.GRACEFUL_STOP,
+            FaultKind.KILL,
+            FaultKind.ISOLATE,
+            FaultKind.DROP_ENTRIES,
+            FaultKind.PAUSE,
+            FaultKind.SUSPEND,
+            FaultKind.CLOCK_JUMP,
+            FaultKind.HUNG_DISK),
+        Set.of(),
+        0,
+        random.nextInt(8, 33),
+        random.drawLogUniform(50 * MILLISECOND, 300 * MILLISECOND),
+        1,
+        random.drawLogUniform(100 * MILLISECOND, 1_500 * MILLISECOND),
+        DamagePolicy.WITHIN_BOUND,
+        random.nextBoolean() ? LinkQuality.RELIABLE : drawLinkQuality(random, 0.02),
+        false);
+  }
+
   static LinkQuality drawLinkQuality(SeededRandom random, double maxProbability) {
     return new LinkQuality(
         random.drawLogUniform(MILLISECOND / 4, 30 * MILLISECOND),

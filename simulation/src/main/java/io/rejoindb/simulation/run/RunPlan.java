@@ -18,13 +18,16 @@ record RunPlan(Group.Shape shape, HostSettings settings, FaultMix faults, Worklo
 
   private static final List<Integer> WITNESS_COUNTS = List.of(0, 0, 0, 0, 1, 1, 1, 1, 2);
 
-  static RunPlan draw(SeededRandom random) {
-    WorkloadPlan workload = WorkloadPlan.draw(random);
-    return new RunPlan(
-        new Group.Shape(random.drawElement(GROUP_SIZES), random.drawElement(WITNESS_COUNTS)),
-        drawSettings(random, workload.valueSize().getMaxBytes()),
-        FaultMix.draw(random),
-        workload);
+  static RunPlan draw(SeededRandom random, RunProfile profile) {
+    WorkloadPlan workload = WorkloadPlan.draw(random, profile != RunProfile.LIGHT_LOAD);
+    HostSettings settings = drawSettings(random, workload.valueSize().getMaxBytes());
+    if (profile == RunProfile.LEADER_CHANGES) {
+      return new RunPlan(
+          new Group.Shape(3, 0), settings, FaultMix.drawLeaderChanges(random), workload);
+    }
+    Group.Shape shape =
+        new Group.Shape(random.drawElement(GROUP_SIZES), random.drawElement(WITNESS_COUNTS));
+    return new RunPlan(shape, settings, FaultMix.draw(random), workload);
   }
 
   private static HostSettings drawSettings(SeededRandom random, int maxValueBytes) {

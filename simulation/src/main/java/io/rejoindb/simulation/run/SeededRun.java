@@ -33,16 +33,21 @@ public final class SeededRun {
   private final Group group;
   private final Convergence convergence;
 
-  private SeededRun(Environment environment, Checkers.Scope scope) {
+  private SeededRun(Environment environment, RunProfile profile, Checkers.Scope scope) {
     this.environment = environment;
-    this.plan = RunPlan.draw(environment.random());
+    this.plan = RunPlan.draw(environment.random(), profile);
     this.group = Group.create(environment, plan.shape(), plan.settings(), scope);
     this.convergence = new Convergence(group);
   }
 
   public static RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
+    return run(seed, RunProfile.ofSeed(seed), output, scope);
+  }
+
+  public static RunResult run(
+      long seed, RunProfile profile, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
-    SeededRun run = new SeededRun(environment, scope);
+    SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
       run.group.cluster().addObserver(new RepeatedHandovers(environment));
     }

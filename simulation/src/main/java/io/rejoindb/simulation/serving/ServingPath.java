@@ -4,6 +4,5 @@ package io.rejoindb.simulation.serving;
 public enum ServingPath {
   APPLIED_DURING_READ,
   FORK_ONLY_READ,
-  CONNECTION_EVICTED,
-  CHUNKS_MIGRATED
+  CONNECTION_EVICTED
 }

@@ -2,7 +2,12 @@ package io.rejoindb.simulation.mutation;
 
 import static java.util.stream.Collectors.joining;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.util.ReferenceCounted;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.Replica;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.invariant.FaultBound;
 import io.rejoindb.storage.Volume;
 import java.io.File;
@@ -57,7 +62,17 @@ final class MutantLoader extends ClassLoader {
       units.add(SimpleJavaFileObject.forSource(uri, source));
     });
     String classPath =
-        Stream.of(Replica.class, Volume.class, FaultBound.class, Nullable.class, Logger.class)
+        Stream.of(
+                Replica.class,
+                Volume.class,
+                RequestService.class,
+                Reply.class,
+                ByteBuf.class,
+                ReferenceCounted.class,
+                GroupSettings.class,
+                FaultBound.class,
+                Nullable.class,
+                Logger.class)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
             .map(location -> Path.of(URI.create(location.toString())).toString())
             .collect(joining(File.pathSeparator));

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.mutation;
 
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.RunProfile;
 import io.rejoindb.simulation.run.SeededRun;
 import io.rejoindb.simulation.scenario.Scenario;
 import java.util.function.BiFunction;
@@ -14,13 +15,20 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: the seed's random faults, with every checker. */
   static final String RANDOM_FAULTS_ALL_CHECKERS = "random faults, all checkers";
 
+  /** In place of a scenario's name: heavy load under changing leaders. */
+  static final String LEADER_CHANGES = "leader changes";
+
   @Override
   public String apply(String scenarioName, Long seed) {
     Trace.Output output = Trace.Output.NONE;
     var result =
         switch (scenarioName) {
-          case RANDOM_FAULTS -> SeededRun.run(seed, output, Checkers.Scope.OUTCOMES);
-          case RANDOM_FAULTS_ALL_CHECKERS -> SeededRun.run(seed, output, Checkers.Scope.ALL);
+          case RANDOM_FAULTS ->
+              SeededRun.run(seed, RunProfile.LIGHT_LOAD, output, Checkers.Scope.OUTCOMES);
+          case RANDOM_FAULTS_ALL_CHECKERS ->
+              SeededRun.run(seed, RunProfile.LIGHT_LOAD, output, Checkers.Scope.ALL);
+          case LEADER_CHANGES ->
+              SeededRun.run(seed, RunProfile.LEADER_CHANGES, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
     return result.getFailureName();

@@ -18,6 +18,15 @@ import java.util.regex.Pattern;
 record Patch(String className, String original, String replacement) {
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
+  /**
+   * Returns a patch that takes effect only while {@code condition} is true. {@code original} must
+   * be an expression, or a statement with its semicolon.
+   */
+  Patch addCondition(String condition) {
+    String format = original.endsWith(";") ? "if (%s) { %s } else { %s }" : "(%s ? (%s) : (%s))";
+    return new Patch(className, original, format.formatted(condition, replacement, original));
+  }
+
   String readSource() throws IOException {
     String module = className.substring(0, className.indexOf('.'));
     return Files.readString(

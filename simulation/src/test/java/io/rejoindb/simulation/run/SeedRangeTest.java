@@ -3,8 +3,11 @@ package io.rejoindb.simulation.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.status.ReplicaEvent.Kind;
+import io.rejoindb.records.serving.Workers;
+import io.rejoindb.simulation.client.ReplyKind;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.host.RarePath;
+import io.rejoindb.simulation.serving.ServingPath;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,9 +37,16 @@ class SeedRangeTest {
   @Test
   void seedsReachEveryFaultAndDecision() {
     List<Enum<?>> expected =
-        Stream.<Enum<?>[]>of(FaultKind.values(), Kind.values(), RarePath.values())
+        Stream.<Enum<?>[]>of(
+                FaultKind.values(),
+                Kind.values(),
+                RarePath.values(),
+                ReplyKind.values(),
+                ServingPath.values(),
+                Workers.Pool.values())
             .flatMap(Stream::of)
             .filter(key -> key != RarePath.CORRUPTION_FOUND_WHILE_RUNNING) // Too rare for this set.
+            .filter(key -> key != Workers.Pool.LONG_READS) // No seed has that much data.
             .toList();
 
     assertThat(expected).filteredOn(key -> summary.countSeedsWith(key) == 0).isEmpty();

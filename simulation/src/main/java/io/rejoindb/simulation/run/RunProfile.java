@@ -1,0 +1,22 @@
+package io.rejoindb.simulation.run;
+
+import java.util.List;
+
+/** What a seed spends its time on. */
+public enum RunProfile {
+  /** All faults, and few requests with small values. */
+  LIGHT_LOAD,
+
+  /** All faults, and many concurrent pipelines with values of any size. */
+  HEAVY_LOAD,
+
+  /** That load on a group of three, with only the faults that end or stall a leader's session. */
+  LEADER_CHANGES;
+
+  private static final List<RunProfile> CYCLE =
+      List.of(LIGHT_LOAD, HEAVY_LOAD, LIGHT_LOAD, HEAVY_LOAD, LEADER_CHANGES);
+
+  static RunProfile ofSeed(long seed) {
+    return CYCLE.get(Math.floorMod(seed, CYCLE.size()));
+  }
+}

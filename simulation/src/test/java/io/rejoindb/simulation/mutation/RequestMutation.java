@@ -1,0 +1,139 @@
+package io.rejoindb.simulation.mutation;
+
+/** A defect in the request path, and an invariant that it breaks. */
+enum RequestMutation {
+  READ_NEEDS_NO_CONFIRMATION(
+      "RepliesAreLinearizable",
+      "serving.ReadBarrier",
+      "context.port().confirmRead(context.session(), this);",
+      "onConfirmed(context.store().getAppliedIndex());"),
+  REJECTED_READ_IS_FORGOTTEN("EveryRequestIsAnswered", "serving.ReadBarrier", "finish(false);", ""),
+  EXECUTOR_STARTS_BEFORE_APPLY(
+      "EntriesExtendTheCommittedState",
+      "serving.WriteExecutor",
+      "context.session().startIndex()",
+      "context.store().getAppliedIndex()"),
+  REPLY_PRECEDES_COMMIT(
+      "RepliesAreLinearizable",
+      "serving.ProposalWindow",
+      "uncommittedCount++;",
+      "uncommittedCount++; proposal.reportResult(WriteResult.COMMITTED);"),
+  UNKNOWN_WRITE_IS_REPEATED(
+      "RefusedWritesNeverApply",
+      "serving.ProposalWindow",
+      "WriteResult.UNKNOWN",
+      "WriteResult.NOT_LEADER"),
+  COMMITTED_WRITE_IS_REPEATED(
+      "WritesApplyOnce",
+      "serving.WriteResult",
+      "Request.Outcome.REPLIED",
+      "Request.Outcome.NOT_LEADER"),
+  OVERLAY_IS_RELEASED_AT_COMMIT(
+      "RepliesAreLinearizable", "serving.ProposalWindow", "appliedIndex.isAtLeast(index)", "true"),
+  FETCHED_ROWS_NEVER_BECOME_STALE(
+      "RepliesAreLinearizable", "serving.RowFetcher", "window.getAppliedCount()", "Long.MAX_VALUE"),
+  MISS_IS_NOT_ROLLED_BACK(
+      "RepliesAreLinearizable", "serving.TurnRunner", "keyspace.rollBackRequest();", ""),
+  FORK_IGNORES_CONFLICTS(
+      "RepliesAreLinearizable",
+      "keyspace.KeyspaceForks",
+      "fork.slots.get(RowKeys.getSlot(recordKey))",
+      "false"),
+  FORK_IGNORES_EXPIRY(
+      "RepliesAreLinearizable",
+      "keyspace.KeyspaceFork",
+      "result.earliestLiveExpiryTime <= metadata.clockMillis",
+      "false"),
+  FORK_RESERVES_NO_VERSIONS(
+      "VersionsNeverRepeat",
+      "keyspace.KeyspaceForks",
+      "parent.getMetadata().lastVersion += versionCount;",
+      ""),
+  FAILED_TRANSACTION_KEEPS_EFFECTS(
+      "RepliesAreLinearizable", "keyspace.KeyspaceWriter", "overlay.rollBack(savepoint);", ""),
+  ROLLBACK_KEEPS_TOKEN(
+      "RepliesAreLinearizable",
+      "keyspace.TokenTable",
+      "undoLog.accept(stream.pendingRun::removeLast);",
+      ""),
+  TOKENS_STAY_ON_THEIR_LEADER(
+      "RepliesAreLinearizable", "keyspace.KeyspaceWriter", "tokens.writePendingRows();", ""),
+  TOKENS_END_WITH_THEIR_GENERATION(
+      "RepliesAreLinearizable", "keyspace.TokenTable", "current == 0", "true"),
+  READ_OVERTAKES_WRITE(
+      "RepliesAreLinearizable", "serving.RecordPipeline", "writes.touchesSlot(slot)", "false"),
+  WRITE_OVERTAKES_READ(
+      "RepliesAreLinearizable", "serving.RecordPipeline", "!reads.isEmpty()", "false"),
+  WRITE_OVERTAKES_REFUSAL(
+      "PipelinesHaveNoHoles", "serving.RequestSequence", "number > firstRefusedNumber", "false"),
+  WRITE_OVERTAKES_DEFERRAL(
+      "PipelinesKeepTheirOrder",
+      "serving.RequestSequence",
+      "number > firstDeferredNumber",
+      "false"),
+  DEFERRAL_IS_NOT_ROLLED_BACK(
+      "RepliesAreLinearizable", "serving.Request", "writer.rollBackRequest();", ""),
+  WATCH_IGNORES_VERSIONS(
+      "WatchedKeysAreUnchanged",
+      "serving.WatchSet",
+      "keyspace.getVersion(watched.key) != watched.version",
+      "false"),
+  WATCH_IGNORES_TRANSIENT_KEYS(
+      "WatchedKeysAreUnchanged", "serving.WatchSet", "watched.version == 0", "false"),
+  CACHE_ADMITS_STALE_ROWS(
+      "RepliesAreLinearizable", "store.RowCache", "validFrom <= sequence", "true"),
+  CACHE_MIXES_STATES(
+      "RepliesAreLinearizable", "store.VersionRing", "versionSequence <= sequence", "true"),
+  CACHED_KEY_LIST_MISSES_NEW_KEYS(
+      "RepliesAreLinearizable", "store.KeyList", "keys.add(-index - 1, key);", ""),
+  READ_EXPIRES_KEY_WITHOUT_ENTRY(
+      "RepliesAreLinearizable",
+      "keyspace.KeyspaceReader",
+      "throw new UnloggedExpiryException();",
+      "return true;"),
+  READ_IGNORES_AGREED_TIME(
+      "RepliesAreLinearizable", "keyspace.KeyspaceReader", "time.hasReached(expiryTime)", "false"),
+  ENTRY_LOGS_THE_LATEST_TIME(
+      "KeysNeverExpireEarly",
+      "keyspace.KeyspaceWriter",
+      "Math.max(metadata.clockMillis, entryTime.reachedMillis())",
+      "entryTime.currentMillis()"),
+  SWEEPER_MISSES_NEW_KEYS(
+      "ExpiredKeysAreDeleted", "keyspace.ExpiryIndex", "includeKey(indexKey);", ""),
+  STAGED_CHUNKS_OUTLIVE_THEIR_LEADER(
+      "DeletedRecordsLeaveNoRows", "serving.WriterState", "keyspace.getChunks().endStaging();", ""),
+  MIGRATION_SKIPS_HASHES(
+      "MigrationFinishes",
+      "keyspace.LegacyFormat",
+      "RowFamily.CHUNKED_FIELD.getRange().start()",
+      "RowFamily.RECORD.getRange().start()"),
+  STREAMED_REPLY_OMITS_OVERLAY(
+      "RepliesAreLinearizable", "store.RowOverlay", "copy.addChange(row.change);", ""),
+  CLOSED_CONNECTION_KEEPS_MEMORY(
+      "ResourcesAreReleased", "serving.Request", "abandonedReservation = reservation;", ""),
+  REPLY_KEEPS_ITS_SNAPSHOT("ResourcesAreReleased", "keyspace.ReplyResources", "pin.release();", "");
+
+  final String invariant;
+  private final String className;
+  private final String original;
+  private final String replacement;
+
+  RequestMutation(String invariant, String className, String original, String replacement) {
+    this.invariant = invariant;
+    this.className = className;
+    this.original = original;
+    this.replacement = replacement;
+  }
+
+  String getPropertyName() {
+    return "rejoindb.mutation." + name();
+  }
+
+  /**
+   * Returns a patch that takes effect while the system property {@link #getPropertyName} is true.
+   */
+  Patch createPatch() {
+    return new Patch("records." + className, original, replacement)
+        .addCondition("Boolean.getBoolean(\"" + getPropertyName() + "\")");
+  }
+}
