@@ -86,7 +86,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
    */
   public boolean beginEntry(AgreedTime entryTime, long elapsedMillis) {
     time = new ReadTime(() -> entryTime);
-    tokens.advanceTime(tokenClock.advanceTime(entryTime.reachedMillis(), elapsedMillis));
+    long tokenGeneration = metadata.tokenGeneration;
+    tokens.advanceTime(tokenClock.advanceTime(entryTime, elapsedMillis));
+    if (metadata.tokenGeneration != tokenGeneration) {
+      tokenClock.restartAt(entryTime);
+    }
     if (metadata.clockMillis <= entryTime.currentMillis()) {
       metadata.clockMillis = Math.max(metadata.clockMillis, entryTime.reachedMillis());
     } else if (expiryIndex.getEarliestTime() > metadata.clockMillis) {

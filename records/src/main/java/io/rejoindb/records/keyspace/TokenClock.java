@@ -1,24 +1,40 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.consensus.clock.AgreedTime;
+
 /**
- * Measures the age of tokens during one session. Time counts only once it has passed on both the
- * leader's monotonic clock and the agreed clock, so a jump of either does not shorten the window.
+ * Measures the age of a token generation during one session. Time counts only once it has passed on
+ * both the leader's monotonic clock and the agreed clock, so a jump of either does not shorten the
+ * window.
  */
 final class TokenClock {
-  private static final long UNKNOWN = Long.MIN_VALUE;
+  private boolean isStarted;
 
-  private long monotonicTotalMillis;
-  private long agreedTotalMillis;
-  private long lastAgreedMillis = UNKNOWN;
+  /** The measurement began no later than this agreed time. */
+  private long latestStartMillis;
+
+  private long monotonicMillis;
+  private long ageMillis;
+
+  /** Measures from {@code time} on, without any lead that one clock has gained on the other. */
+  void restartAt(AgreedTime time) {
+    isStarted = true;
+    latestStartMillis = time.currentMillis();
+    monotonicMillis = 0;
+    ageMillis = 0;
+  }
 
   /** Returns by how many milliseconds tokens have aged since the previous call. */
-  long advanceTime(long agreedMillis, long monotonicElapsedMillis) {
-    long previousTotalMillis = Math.min(monotonicTotalMillis, agreedTotalMillis);
-    if (lastAgreedMillis != UNKNOWN) {
-      monotonicTotalMillis += monotonicElapsedMillis;
-      agreedTotalMillis += Math.max(0, agreedMillis - lastAgreedMillis);
+  long advanceTime(AgreedTime time, long monotonicElapsedMillis) {
+    if (!isStarted) {
+      restartAt(time);
+      return 0;
     }
-    lastAgreedMillis = agreedMillis;
-    return Math.min(monotonicTotalMillis, agreedTotalMillis) - previousTotalMillis;
+    long previousAgeMillis = ageMillis;
+    monotonicMillis += monotonicElapsedMillis;
+    latestStartMillis = Math.min(latestStartMillis, time.currentMillis() - ageMillis);
+    ageMillis =
+        Math.max(ageMillis, Math.min(monotonicMillis, time.reachedMillis() - latestStartMillis));
+    return ageMillis - previousAgeMillis;
   }
 }

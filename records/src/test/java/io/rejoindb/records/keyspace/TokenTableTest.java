@@ -2,11 +2,13 @@ package io.rejoindb.records.keyspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,22 @@ class TokenTableTest {
     assertThat(tokens.findResults(createToken(1))).isEmpty();
     assertThat(tokens.findResults(createToken(2))).hasSize(1);
     assertThat(tokens.findResults(createToken(3))).hasSize(1);
+  }
+
+  @Test
+  void keepsATokenWhenTheLeadersClocksJumpAndTheReachedTimeCatchesUp() {
+    long nowMillis = 1_800_000_000_000L;
+    long dayMillis = Duration.ofDays(1).toMillis();
+    keyspace.beginEntry(AgreedTime.ofMillis(nowMillis), 0);
+    addResult(1);
+    keyspace.sealEntry();
+
+    for (int count = 0; count < 3; count++) {
+      keyspace.beginEntry(new AgreedTime(nowMillis - dayMillis, nowMillis), 0);
+      keyspace.beginEntry(AgreedTime.ofMillis(nowMillis), dayMillis);
+    }
+
+    assertThat(tokens.findResults(createToken(1))).hasSize(1);
   }
 
   private void addResult(long number) {
