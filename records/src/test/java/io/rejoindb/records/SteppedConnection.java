@@ -1,5 +1,7 @@
 package io.rejoindb.records;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.serving.LeaderLocator;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class SteppedConnection
     implements RequestRouter.Connection<SteppedConnection.Call>, LeaderLocator {
   private final RequestRouter<Call> router;
+  private final RequestSequence sequence;
+  private final boolean usesSequence;
   private final List<Call> calls = new ArrayList<>();
 
   record Call(Request getRequest) implements RequestRouter.Exchange {
@@ -28,10 +32,16 @@ final class SteppedConnection
     }
   }
 
+  /** Creates a connection none of whose replies is streamed or deferred. */
   SteppedConnection(SteppedReplica replica) {
-    // No request is added to it, so no reply is streamed or deferred.
-    RequestSequence sequence =
-        new RequestSequence(new MemoryBudget(64 << 20).openAccount(MemoryUse.REPLIES));
+    this(replica, null);
+  }
+
+  SteppedConnection(SteppedReplica replica, @Nullable MemoryBudget budget) {
+    usesSequence = budget != null;
+    sequence =
+        new RequestSequence(
+            requireNonNullElse(budget, new MemoryBudget(0)).openAccount(MemoryUse.REPLIES));
     router =
         new RequestRouter<>(
             replica.service, replica.loop, this, sequence, new SessionCheck(), this);
@@ -43,6 +53,9 @@ final class SteppedConnection
 
   SteppedConnection sendRequests(List<Request> requests) {
     for (Request request : requests) {
+      if (usesSequence) {
+        sequence.addRequest(request);
+      }
       calls.add(new Call(request));
       router.addExchange(calls.getLast());
     }
@@ -72,7 +85,7 @@ final class SteppedConnection
 
   @Override
   public boolean reserveReplyMemory(Call call) {
-    return true;
+    return call.getRequest().reserveReplyMemory(() -> {});
   }
 
   @Override

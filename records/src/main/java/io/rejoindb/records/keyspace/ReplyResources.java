@@ -21,6 +21,11 @@ public final class ReplyResources {
   private @Nullable SnapshotPin pin;
   private long heldBytes;
 
+  /** Whether the reservation was granted after a shortage, and so must last for every attempt. */
+  private boolean isRetry;
+
+  private long finishedBytes;
+
   /**
    * Unless {@code maxBytes} is {@link #NO_LIMIT}, a larger or streamed reply counts as a shortage.
    */
@@ -57,12 +62,29 @@ public final class ReplyResources {
     long replyBytes = ReplySizes.estimateHeapBytes(reply);
     long neededBytes =
         computeReservation(pin == null ? replyBytes : Math.max(replyBytes, heldBytes));
-    if (!tryResize(neededBytes)) {
+    finishedBytes = neededBytes;
+    if (!tryResize(isRetry ? Math.max(neededBytes, reservation.getBytes()) : neededBytes)) {
       throw new MemoryShortageException(neededBytes);
     }
   }
 
+  /** Calls {@link Reservation#resizeOrWait}. What it grants is kept until {@link #endRetry}. */
+  public boolean reserveForRetry(long bytes, Runnable onAvailable) {
+    isRetry = reservation.resizeOrWait(bytes, onAvailable);
+    finishedBytes = bytes;
+    return isRetry;
+  }
+
+  /** Frees what the finished reply does not need, once no further attempt can follow. */
+  public void endRetry() {
+    if (isRetry) {
+      isRetry = false;
+      reservation.forceResize(finishedBytes);
+    }
+  }
+
   public void release() {
+    isRetry = false;
     reset();
     reservation.release();
   }

@@ -45,7 +45,7 @@ public final class Request {
     /** Not applied, because this replica does not serve. The request may be submitted again. */
     NOT_LEADER,
     /**
-     * Not applied, because its reply or that of an earlier request lacked memory. See {@link
+     * Not applied, because its reply lacked memory or an earlier request was given back. See {@link
      * #reserveReplyMemory}.
      */
     DEFERRED
@@ -233,8 +233,7 @@ public final class Request {
 
   /** Calls {@link Reservation#resizeOrWait} for the reply, which must be its connection's next. */
   public boolean reserveReplyMemory(Runnable onAvailable) {
-    boolean isReserved =
-        requireNonNull(resources).getReservation().resizeOrWait(missingReplyBytes, onAvailable);
+    boolean isReserved = requireNonNull(resources).reserveForRetry(missingReplyBytes, onAvailable);
     missingReplyBytes = isReserved ? 0 : missingReplyBytes;
     return isReserved;
   }
@@ -372,11 +371,18 @@ public final class Request {
   void complete(Outcome result) {
     outcome = result == Outcome.REPLIED && isDeferred() ? Outcome.DEFERRED : result;
     isInFlight = false;
+    if (result == Outcome.NOT_LEADER && sequence != null) {
+      // A later read that is already confirmed would see an earlier state than this request's
+      // retry.
+      sequence.markDeferred(number);
+    }
     Reservation reservation = abandonedReservation;
     if (reservation != null) {
       release(reservation);
     } else if (outcome != Outcome.REPLIED) {
       discardReply();
+    } else if (resources != null) {
+      resources.endRetry();
     }
   }
 
