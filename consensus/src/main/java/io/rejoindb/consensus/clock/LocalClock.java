@@ -54,10 +54,10 @@ public final class LocalClock {
     }
   }
 
-  /** Returns the answer to the latest probe, or null if the leader has sent none. */
-  public Message.@Nullable ClockSample createSample() {
+  /** Returns the answer to the latest probe, if the leader has sent one. */
+  public Message.ClockSample createSample() {
     return latestProbe == null
-        ? null
+        ? Message.ClockSample.NONE
         : new Message.ClockSample(latestProbe.uptimeMicros(), wallMicros);
   }
 

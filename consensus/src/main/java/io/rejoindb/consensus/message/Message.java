@@ -60,7 +60,10 @@ public sealed interface Message {
   /**
    * A data member's wall clock, read after it received the probe with {@code probeUptimeMicros}.
    */
-  record ClockSample(long probeUptimeMicros, long wallMicros) {}
+  record ClockSample(long probeUptimeMicros, long wallMicros) {
+    /** Answers no probe. A null sample instead means that the follower's protocol has none. */
+    public static final ClockSample NONE = new ClockSample(Long.MIN_VALUE, 0);
+  }
 
   /**
    * A witness's counterpart of {@link Append}. A membership is null if the witness has it already.

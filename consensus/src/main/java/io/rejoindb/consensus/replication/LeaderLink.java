@@ -53,7 +53,9 @@ public final class LeaderLink {
   boolean acceptLeader(Peer sender, Term term, long round) {
     if (state.getTerm().isAfter(term)) {
       messenger.send(
-          sender, new Message.AppendResponse(LogIndex.ZERO, LogIndex.ZERO, 0, null, null));
+          sender,
+          new Message.AppendResponse(
+              LogIndex.ZERO, LogIndex.ZERO, 0, null, Message.ClockSample.NONE));
       return false;
     }
     state.observeTerm(term);
