@@ -153,6 +153,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     refusal = null;
   }
 
+  /** Returns whether a refusal lasts, which a new router would not know of. */
+  public boolean isRefusing() {
+    return refusal != null;
+  }
+
   public boolean hasHeldRequests() {
     return !held.isEmpty();
   }

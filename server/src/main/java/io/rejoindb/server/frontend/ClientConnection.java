@@ -368,6 +368,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
             && (hasReceivedCommand || bulkDetector.isBulk())
             && client.role != null
             && !pipelineRefusal.isActive()
+            && !router.isRefusing()
         ? target
         : null;
   }
