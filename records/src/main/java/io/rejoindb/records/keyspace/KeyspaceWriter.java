@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowCursor;
@@ -49,6 +50,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private GroupState groupState;
   private boolean isMigrating;
+  private @Nullable Term unloggedTerm;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
@@ -75,6 +77,12 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes, this::getStoredSlot);
     this.groupState = GroupState.read(overlay);
     tokens.applySettings(groupState.settings());
+  }
+
+  /** Starts the versions of {@code term}. That alone needs no entry. */
+  public void enterTerm(Term term) {
+    VersionEpochs.enterTerm(term, overlay, metadata);
+    unloggedTerm = term;
   }
 
   /**
@@ -104,6 +112,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Ends the log entry and returns its payload. */
   public byte[] sealEntry() {
     tokens.writePendingRows();
+    if (unloggedTerm != null) {
+      VersionEpochs.writeTerm(unloggedTerm, overlay);
+      unloggedTerm = null;
+    }
     overlay.putRow(RowKeys.METADATA, metadata.encode());
     return overlay.sealEntry(getFormat());
   }

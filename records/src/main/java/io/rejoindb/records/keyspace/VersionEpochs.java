@@ -66,13 +66,16 @@ public final class VersionEpochs {
    * Skips the versions that the leaders of earlier terms may have put into entries that this log
    * lacks. A forced recovery can still commit those entries.
    */
-  public static void enterTerm(Term term, KeyspaceWriter keyspace) {
-    byte[] row = keyspace.overlay.getValue(TERM_ROW);
+  static void enterTerm(Term term, RowOverlay overlay, KeyspaceMetadata metadata) {
+    byte[] row = overlay.getValue(TERM_ROW);
     long termCount = term.value() - (row == null ? 1 : ByteBuffer.wrap(row).getLong());
-    if (termCount > 0) {
-      keyspace.getMetadata().lastVersion += termCount * VERSIONS_PER_TERM;
-      keyspace.overlay.putRow(
-          TERM_ROW, ByteBuffer.allocate(Long.BYTES).putLong(term.value()).array());
+    metadata.lastVersion += Math.max(0, termCount) * VERSIONS_PER_TERM;
+  }
+
+  /** Must be in the first entry after {@link #enterTerm}. */
+  static void writeTerm(Term term, RowOverlay overlay) {
+    if (term.value() > 1) {
+      overlay.putRow(TERM_ROW, ByteBuffer.allocate(Long.BYTES).putLong(term.value()).array());
     }
   }
 

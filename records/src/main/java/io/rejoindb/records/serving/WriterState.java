@@ -1,7 +1,6 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowReader;
 
@@ -18,7 +17,7 @@ record WriterState(
     rows.setStoredRows(snapshot);
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
-    VersionEpochs.enterTerm(context.session().term(), keyspace);
+    keyspace.enterTerm(context.session().term());
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
     return new WriterState(keyspace, overlay, meter, rows);

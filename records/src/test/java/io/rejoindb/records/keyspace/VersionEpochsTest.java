@@ -75,8 +75,9 @@ class VersionEpochsTest {
         new KeyspaceWriter(new RowOverlay(store.getLatestRows()), initial, TokenPolicy.DEFAULT);
     long version = 0;
     for (long term : terms) {
-      VersionEpochs.enterTerm(new Term(term), keyspace);
+      keyspace.enterTerm(new Term(term));
       version = keyspace.allocateVersion();
+      keyspace.sealEntry();
     }
     return version;
   }
