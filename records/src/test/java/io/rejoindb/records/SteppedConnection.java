@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SteppedConnection
     implements RequestRouter.Connection<SteppedConnection.Call>, LeaderLocator {
   private final RequestRouter<Call> router;
-  private final RequestSequence sequence;
+  final RequestSequence sequence;
   private final boolean usesSequence;
   private final List<Call> calls = new ArrayList<>();
 

@@ -55,6 +55,7 @@ final class SteppedReplica implements ServingPort, Workers {
   final MemoryRowStore store;
   final RequestService service;
   double missRate;
+  long clockSkewMillis;
   boolean isCommitHeld;
   boolean isApplyHeld;
 
@@ -75,7 +76,9 @@ final class SteppedReplica implements ServingPort, Workers {
             LogIndex.ZERO,
             () -> random.nextDouble() < missRate);
     AgreedClock clock =
-        () -> AgreedTime.ofMillis(START_MILLIS + TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
+        () ->
+            AgreedTime.ofMillis(
+                START_MILLIS + clockSkewMillis + TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
     ServingOptions options =
         new ServingOptions(MAX_QUEUE_DELAY, maxLoopWorkBytes, TokenPolicy.DEFAULT, clock);
     service =

@@ -92,6 +92,7 @@ public final class KeyspaceFork {
     KeyspaceMetadata metadata = parent.getMetadata();
     if (hasConflict
         || result.getMetadata().lastVersion > maxVersion
+        || result.getMetadata().clockMillis > metadata.clockMillis
         || result.earliestLiveExpiryTime <= metadata.clockMillis
         || !parent.getTokens().tryAddWithheldResults(result.getTokens())) {
       return false;

@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
@@ -91,7 +92,9 @@ final class LongWriteRunner {
       startAttempt(write, proposal);
       return false;
     }
-    if (!write.isAborted()) {
+    // Its connection may have answered it meanwhile, as it does when the process shuts down.
+    Reply refusal = queue.getFirstRequest().findEarlierRefusal();
+    if (refusal == null && !write.isAborted()) {
       List<LargeValue> values = write.hasStagedResults ? List.of() : fork.listValuesToStage();
       if (!values.isEmpty()) {
         // The next attempt finds these values in the log, and so has only small effects.
@@ -110,7 +113,7 @@ final class LongWriteRunner {
         return false;
       }
     }
-    queue.getFirstRequest().refuseExecution(CONFLICT_ERROR);
+    queue.getFirstRequest().refuseExecution(requireNonNullElse(refusal, CONFLICT_ERROR));
     return true;
   }
 

@@ -415,7 +415,7 @@ public final class Request {
     isInFlight = true;
   }
 
-  private @Nullable Reply findEarlierRefusal() {
+  @Nullable Reply findEarlierRefusal() {
     return isWrite && sequence != null ? sequence.findRefusal(number) : null;
   }
 
