@@ -12,8 +12,10 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -275,6 +277,12 @@ public final class Request {
       keyspace.beginRequest(null);
       runCommand(dryCommand, dryArguments, keyspace);
     };
+  }
+
+  /** Returns the row of the first key, or null if the command has no key of its own. */
+  @Nullable RowKey findFirstRecordKey() {
+    int index = command.getKeyPositions().first();
+    return index == 0 ? null : RowKeys.forRecord(slot, arguments[index]);
   }
 
   /** Returns the slots whose records the request may read or change. */

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.store.CacheMissException;
+import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowReader;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -23,6 +26,7 @@ final class RowFetcher {
   /** With the limits below, this bounds the memory of fetched rows. */
   private static final int MAX_FETCH_COUNT = 16;
 
+  private static final int MAX_LOOKAHEAD_COUNT = 512;
   private static final int MAX_TASKS_PER_FETCH = 8;
   private static final int REQUESTS_PER_TASK = 16;
   private static final long FIRST_TASK_WORK_BYTES = 1 << 20;
@@ -32,7 +36,7 @@ final class RowFetcher {
   private final KeyspaceForks forks;
   private final ProposalWindow window;
   private final WriteScheduler scheduler;
-  private final SequencedMap<WriteQueue, Consumer<RowReader>> waitingReads = new LinkedHashMap<>();
+  private final SequencedMap<WriteQueue, MissedRead> waitingReads = new LinkedHashMap<>();
 
   /** Oldest first. */
   private final SequencedMap<WriteQueue, Fetch> fetches = new LinkedHashMap<>();
@@ -80,9 +84,10 @@ final class RowFetcher {
    * Fetches the rows of the next requests of {@code queue}, and then resumes it. The dry run does
    * not see unapplied changes and may take another path, so {@code missedRead} is made in any case.
    */
-  void fetchRows(WriteQueue queue, Consumer<RowReader> missedRead) {
+  void fetchRows(WriteQueue queue, MissedRead missedRead) {
     if (queue.missCount > 1 && findRows(queue) != null) {
-      startTask(queue, requireNonNull(fetches.get(queue)), FIRST_TASK_WORK_BYTES, missedRead);
+      startTask(
+          queue, requireNonNull(fetches.get(queue)), FIRST_TASK_WORK_BYTES, missedRead::repeatRead);
     } else {
       endFetch(queue);
       waitingReads.put(queue, missedRead);
@@ -115,18 +120,38 @@ final class RowFetcher {
     }
   }
 
-  private void startFetch(WriteQueue queue, Consumer<RowReader> missedRead) {
-    List<Consumer<KeyspaceWriter>> dryRuns =
-        queue.listFirstRequests(MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK).stream()
-            .map(Request::createDryRun)
-            .toList();
+  private void startFetch(WriteQueue queue, MissedRead missedRead) {
     Fetch fetch = new Fetch(window.getAppliedCount());
-    fetch.endExecutedCount = queue.executedCount + dryRuns.size();
+    fetch.endExecutedCount = queue.executedCount;
+    // While requests miss at their first key, one whose first key is cached is unlikely to miss.
+    boolean skipsCachedKeys =
+        missedRead instanceof MissedRead.Lookup(RowKey key)
+            && key.equals(queue.getFirstRequest().findFirstRecordKey());
+    List<Consumer<KeyspaceWriter>> dryRuns = new ArrayList<>();
+    for (Request request : queue.listFirstRequests(MAX_LOOKAHEAD_COUNT)) {
+      if (dryRuns.size() == MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK) {
+        break;
+      }
+      if (dryRuns.isEmpty() || !skipsCachedKeys || !isFirstKeyCached(request)) {
+        dryRuns.add(request.createDryRun());
+      }
+      fetch.endExecutedCount++;
+    }
     fetches.put(queue, fetch);
     fetchCount++;
-    startTask(queue, fetch, FIRST_TASK_WORK_BYTES, missedRead.andThen(createReads(dryRuns, 0)));
+    Consumer<RowReader> firstRead = missedRead::repeatRead;
+    startTask(queue, fetch, FIRST_TASK_WORK_BYTES, firstRead.andThen(createReads(dryRuns, 0)));
     for (int start = REQUESTS_PER_TASK; start < dryRuns.size(); start += REQUESTS_PER_TASK) {
       startTask(queue, fetch, LATER_TASK_WORK_BYTES, createReads(dryRuns, start));
+    }
+  }
+
+  private boolean isFirstKeyCached(Request request) {
+    RowKey key = request.findFirstRecordKey();
+    try {
+      return key != null && context.store().getCachedRows().getValue(key) != null;
+    } catch (CacheMissException _) {
+      return false;
     }
   }
 

@@ -11,7 +11,6 @@ import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.records.store.SnapshotPin;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class WriterRows implements RowReader {
 
   private @Nullable RowReader stored;
   private @Nullable FetchedRows fetched;
-  private Consumer<RowReader> missedRead = _ -> {};
+  private @Nullable MissedRead missedRead;
 
   void setStoredRows(@Nullable RowReader rows) {
     stored = rows;
@@ -36,9 +35,9 @@ final class WriterRows implements RowReader {
     fetched = rows;
   }
 
-  /** Returns an action that makes the read which missed last. */
-  Consumer<RowReader> getMissedRead() {
-    return missedRead;
+  /** Returns the read that missed last. */
+  MissedRead getMissedRead() {
+    return requireNonNull(missedRead);
   }
 
   @Override
@@ -48,7 +47,7 @@ final class WriterRows implements RowReader {
           ? getStoredRows().getValue(key)
           : fetched.getValue(key, getStoredRows());
     } catch (CacheMissException miss) {
-      missedRead = rows -> rows.getValue(key);
+      missedRead = new MissedRead.Lookup(key);
       throw miss;
     }
   }
@@ -69,7 +68,7 @@ final class WriterRows implements RowReader {
           neededRowCount += SCAN_GROWTH_FACTOR;
           return hasRow;
         } catch (CacheMissException miss) {
-          missedRead = rows -> scanRows(rows.openCursor(range, order), neededRowCount);
+          missedRead = new MissedRead.Scan(range, order, neededRowCount);
           throw miss;
         }
       }
@@ -83,13 +82,5 @@ final class WriterRows implements RowReader {
 
   private RowReader getStoredRows() {
     return requireNonNull(stored, "the store is read outside a pass");
-  }
-
-  private static void scanRows(RowCursor cursor, long rowCount) {
-    try (cursor) {
-      for (long count = 0; count < rowCount && cursor.advance(); count++) {
-        var _ = cursor.getValue();
-      }
-    }
   }
 }
