@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.rejoindb.records.memory.MemoryAccount;
 import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.reply.ReplyEncoder;
@@ -30,7 +31,8 @@ final class OutputQueue {
    *
    * @param isInputBlocked says whether received requests wait. The queue then grows as far as the
    *     budget allows, because some clients read nothing until they have sent a whole pipeline.
-   * @param onSent runs when the socket has taken a chunk, possibly within {@link #flush}
+   * @param onSent runs when the socket has taken a chunk, possibly within {@link #flush}, but never
+   *     within {@link #addChunk}
    */
   OutputQueue(
       Channel channel, MemoryAccount account, BooleanSupplier isInputBlocked, Runnable onSent) {
@@ -86,12 +88,15 @@ final class OutputQueue {
     // Sized by the whole batch: its short last chunk says little about the next batch.
     nextChunkBytes = Math.clamp(2 * unflushedBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     encodedBytes += chunk.readableBytes();
-    channel
-        .write(chunk)
-        .addListener(_ -> {
-          reservation.forceResize(reservation.getBytes() - capacity);
-          onSent.run();
-        });
+    ChannelFuture write = channel.write(chunk);
+    // The caller is in the middle of encoding, which onSent must not re-enter.
+    boolean isSynchronous = write.isDone();
+    write.addListener(_ -> {
+      reservation.forceResize(reservation.getBytes() - capacity);
+      if (!isSynchronous) {
+        onSent.run();
+      }
+    });
   }
 
   /**
