@@ -38,6 +38,9 @@ final class FetchedRows {
       public byte @Nullable [] getValue(RowKey key) {
         byte[] value = snapshot.getValue(key);
         values.put(key, Optional.ofNullable(value));
+        if (value != null) {
+          snapshot.admitRow(key, value);
+        }
         return value;
       }
 

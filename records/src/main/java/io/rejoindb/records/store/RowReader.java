@@ -18,6 +18,11 @@ public interface RowReader {
   default void countWork(long byteCount) {}
 
   /**
+   * Puts a row that this reader has returned into the cache, if it has one, even if that is full.
+   */
+  default void admitRow(RowKey key, byte[] value) {}
+
+  /**
    * Returns a reader in which the rows of {@code ranges} stay as they are now, until {@code pin} is
    * released. Any thread may read it under a lease of {@code pin}.
    *

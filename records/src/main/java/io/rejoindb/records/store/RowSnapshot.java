@@ -29,6 +29,13 @@ public final class RowSnapshot implements RowView {
   }
 
   @Override
+  public void admitRow(RowKey key, byte[] value) {
+    if (!source.cache().containsKey(key)) {
+      source.cache().offerValue(key, value, sequence, true);
+    }
+  }
+
+  @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
     return new CachedScans(
             source.cache(),
