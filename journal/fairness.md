@@ -46,3 +46,16 @@ The guess that the collector was the whole tail was wrong: Shenandoah had the sa
 A connection cannot change its loop while replies are pending. A burst of 200 that each send a short pipeline of large
 reads therefore stayed beside the small requests. Under load, new connections now start on the bulk loops. An old, light
 connection that turns to such a pipeline still runs it where it is.
+
+## Result
+
+At bbaa5cf on the idle VM, the generator's p99 was 28 and 24 ms for seeds 2 and 3; docs/performance.md has the table. The
+64 ms above is for seed 1, so the gain of the last change was not measured by itself. With seed 1 the leader changed, and that
+run kept no log. Since 2141fdc, a leader had become replaceable after 120 ms of silence, or for being slow.
+
+Still open:
+
+- A long transaction with a command without a key is refused for as long as any other write arrives.
+- Three transactions that compute for minutes occupy all forks, also after their clients have gone.
+- A request reserves its declared size. Beside 2,000 connections that each declared 8 MB and then paused, a `SET` of 100 KB waited 8.7 s.
+- Eight `MSET`s of 65,000 keys delay small requests by 200 to 300 ms.

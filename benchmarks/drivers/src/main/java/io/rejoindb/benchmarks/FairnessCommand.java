@@ -44,8 +44,13 @@ final class FairnessCommand implements Callable<Integer> {
           "| Input | Seconds | p50 ms | p99 ms | Corrected p99 ms | Maximum ms | Refusals | Elections |");
       System.out.println("| --- ".repeat(8) + "|");
       boolean hasPassed = true;
-      for (HeavyInput input : inputs) {
-        hasPassed &= measureInput(cluster, input);
+      int startLineCount = readLogLines(cluster).size();
+      try {
+        for (HeavyInput input : inputs) {
+          hasPassed &= measureInput(cluster, input);
+        }
+      } finally {
+        readLogLines(cluster).stream().skip(startLineCount).forEach(System.err::println);
       }
       return hasPassed ? 0 : 1;
     } finally {
@@ -85,9 +90,17 @@ final class FairnessCommand implements Callable<Integer> {
   }
 
   private static long countElections(LocalCluster cluster) {
-    return cluster.getAllProcesses().stream()
-        .flatMap(process -> process.readLog().lines())
+    return readLogLines(cluster).stream()
         .filter(line -> line.contains(" event=BECAME_LEADER "))
         .count();
+  }
+
+  /** Returns the events of all processes, in the order of their timestamps. */
+  private static List<String> readLogLines(LocalCluster cluster) {
+    return cluster.getAllProcesses().stream()
+        .flatMap(process -> process.readLog().lines())
+        .filter(line -> line.contains(" event="))
+        .sorted()
+        .toList();
   }
 }

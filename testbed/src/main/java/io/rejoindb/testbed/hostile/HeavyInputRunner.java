@@ -192,7 +192,7 @@ public final class HeavyInputRunner {
     HostileReport report = HostileTraffic.run(leader, HostileOptions.createDefault(seed));
     System.err.println("Generator, with a probe in its own slot: " + report);
     if (!report.violations().isEmpty()) {
-      throw new IOException("the generator found violations: " + report.violations());
+      throw new IOException("the first violation is " + report.violations().getFirst());
     }
   }
 
