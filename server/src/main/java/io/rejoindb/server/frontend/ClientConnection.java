@@ -183,7 +183,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
-    } else if (reader.hasInput()) {
+    } else if (reader.hasInput() || bulkDetector.isBulk() || findMoveTarget() != null) {
+      // An idle connection moves now. Those to a standby would otherwise all move in the handover.
+      bulkDetector.finishPass(0, loop.getNanos());
       advance();
     }
   }

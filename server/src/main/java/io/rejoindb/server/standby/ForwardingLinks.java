@@ -132,7 +132,7 @@ public final class ForwardingLinks {
     public void sendRequest(ForwardedRequest request) {
       channel
           .writeAndFlush(ForwardingCodec.encodeRequest(request, channel.alloc().ioBuffer()))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     @Override
@@ -167,7 +167,7 @@ public final class ForwardingLinks {
     public void sendReply(ForwardedReply reply, Runnable onSent) {
       channel
           .writeAndFlush(ForwardingCodec.encodeReply(reply, channel.alloc().ioBuffer()))
-          .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
           .addListener(_ -> onSent.run());
     }
   }
