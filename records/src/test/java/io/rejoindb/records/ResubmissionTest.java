@@ -43,6 +43,6 @@ class ResubmissionTest {
       replica.runStep();
     }
 
-    assertThat(connection.getReplies()).containsExactly(replica.call("EXISTS {a}source"));
+    assertThat(connection.getReplies()).containsExactly("1");
   }
 }

@@ -53,8 +53,13 @@ public final class KeyspaceFork {
     ForkWriter opened = new ForkWriter(snapshot, tokenPolicy, creationCounts == null);
     KeyspaceMetadata metadata = opened.getMetadata();
     baseKeyCount = metadata.keyCount;
-    metadata.lastVersion = baseVersion;
-    metadata.clockMillis = Math.max(metadata.clockMillis, clockMillis);
+    if (opened.isDryRun()) {
+      // The snapshot may be older or newer than the writer was, and a new id must be unused in it.
+      metadata.lastVersion = Math.max(metadata.lastVersion, baseVersion);
+      metadata.clockMillis = Math.max(metadata.clockMillis, clockMillis);
+    } else {
+      metadata.lastVersion = baseVersion;
+    }
     AgreedTime forkTime =
         new AgreedTime(metadata.clockMillis, Math.max(time.currentMillis(), metadata.clockMillis));
     opened.time = new ReadTime(() -> forkTime);
@@ -92,7 +97,7 @@ public final class KeyspaceFork {
     KeyspaceMetadata metadata = parent.getMetadata();
     if (hasConflict
         || result.getMetadata().lastVersion > maxVersion
-        || result.getMetadata().clockMillis > metadata.clockMillis
+        || Math.max(clockMillis, result.getMetadata().clockMillis) > metadata.clockMillis
         || result.earliestLiveExpiryTime <= metadata.clockMillis
         || !parent.getTokens().tryAddWithheldResults(result.getTokens())) {
       return false;

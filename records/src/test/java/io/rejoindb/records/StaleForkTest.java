@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What happens outside a fork's slots, and yet forbids its merge. */
-class ForkMergeTest {
+/** What changes between the opening of a fork and its end, apart from its records. */
+class StaleForkTest {
   /** Executes every request in a fork. */
   private final SteppedReplica replica = new SteppedReplica(1, 0);
 
@@ -39,5 +39,35 @@ class ForkMergeTest {
     replica.releaseAll();
 
     assertThat(replica.call("TTL key")).isEqualTo("10");
+  }
+
+  @Test
+  void aForkThatOnlyReadsUsesTheClockOfItsSnapshot() {
+    SteppedReplica leader = new SteppedReplica(1, 5_000);
+    leader.clockSkewMillis = Duration.ofHours(1).toMillis();
+    leader.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection reader =
+        leader.start("RJ.TXN {a}" + " IF {a}other MISSING".repeat(20) + " DO 2 RJ.RANGE {a}");
+
+    leader.clockSkewMillis = 0;
+    leader.call("SET {a}key value EX 10");
+    leader.releaseAll();
+
+    assertThat(reader.getReplies()).singleElement().asString().contains("value");
+  }
+
+  @Test
+  void aDryRunTakesNoIdOfAValueThatWasStoredSinceItsStart() {
+    SteppedReplica leader = new SteppedReplica();
+    leader.heldPools.add(Workers.Pool.SHORT_READS);
+    leader.missRate = 1;
+    SteppedConnection fetching =
+        leader.start("SETRANGE {a}own 140000 x", "DEL {a}own", "GETRANGE {a}other 140000 140000");
+
+    leader.missRate = 0;
+    leader.call("SETRANGE {a}other 140000 y");
+    leader.releaseAll();
+
+    assertThat(fetching.getReplies()).containsExactly("140001", "1", "y");
   }
 }
