@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "simulate",
     mixinStandardHelpOptions = true,
-    description = "Runs the consensus core and the storage under seeded faults.")
+    description = "Runs the consensus core, the storage and the request path under seeded faults.")
 public final class SimulateCommand implements Callable<Integer> {
   @Spec
   @SuppressWarnings("NullAway.Init") // Injected by picocli.

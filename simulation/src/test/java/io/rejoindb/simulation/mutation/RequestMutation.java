@@ -102,11 +102,11 @@ enum RequestMutation {
       "ExpiredKeysAreDeleted", "keyspace.ExpiryIndex", "includeKey(indexKey);", ""),
   STAGED_CHUNKS_OUTLIVE_THEIR_LEADER(
       "DeletedRecordsLeaveNoRows", "serving.WriterState", "keyspace.getChunks().endStaging();", ""),
-  MIGRATION_SKIPS_HASHES(
-      "MigrationFinishes",
+  MIGRATION_DAMAGES_CHUNKS(
+      "RepliesAreLinearizable",
       "keyspace.LegacyFormat",
-      "RowFamily.CHUNKED_FIELD.getRange().start()",
-      "RowFamily.RECORD.getRange().start()"),
+      "chunk.content",
+      "new byte[chunk.content.length]"),
   STREAMED_REPLY_OMITS_OVERLAY(
       "RepliesAreLinearizable", "store.RowOverlay", "copy.addChange(row.change);", ""),
   CLOSED_CONNECTION_KEEPS_MEMORY(
