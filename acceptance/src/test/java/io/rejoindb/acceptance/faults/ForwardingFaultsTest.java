@@ -42,6 +42,10 @@ class ForwardingFaultsTest {
     cluster =
         clusters.start(
             clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
+    // A recovery replaces the generations with which the processes have started.
+    cluster.killAll();
+    cluster.startAll();
+    cluster.waitUntilHealthy();
     reader = clusters.connect(cluster);
     BackgroundLoad load = clusters.startLoad(cluster);
 

@@ -35,13 +35,10 @@ final class PeerConnection {
     public void onBytesSent() {
       if (!isDeliveryScheduled) {
         isDeliveryScheduled = true;
-        boolean isStalled = random.drawChance(faultProbability);
         transmit(
-            isStalled
-                ? random.drawLogUniform(MAX_LATENCY, MAX_STALL)
-                : random.nextLong(MAX_LATENCY),
+            random.drawChance(faultProbability) ? drawStall() : random.nextLong(MAX_LATENCY),
             this::deliverBytes);
-        if (random.drawChance(faultProbability / 2)) {
+        if (random.drawChance(faultProbability / 4)) {
           channel.resetConnection();
         }
       }
@@ -50,8 +47,11 @@ final class PeerConnection {
     /** Also stands for the exit of the process. Bytes in transit may arrive first. */
     @Override
     public void onClosed() {
-      transmit(
-          random.drawLogUniform(MAX_LATENCY, MAX_STALL), getOtherEnd().channel::resetConnection);
+      transmit(drawStall(), getOtherEnd().channel::resetConnection);
+    }
+
+    private long drawStall() {
+      return random.nextLong(random.nextBoolean() ? MAX_STALL : MAX_STALL / 10);
     }
 
     private void deliverBytes() {
@@ -86,7 +86,7 @@ final class PeerConnection {
       Cluster cluster, ReplicaProcess initiatingProcess, ReplicaProcess acceptingProcess) {
     this.cluster = cluster;
     random = cluster.getEnvironment().random().fork();
-    faultProbability = random.nextBoolean() ? 0.2 : 0;
+    faultProbability = random.nextBoolean() ? 0.4 : 0;
     initiator = new End(initiatingProcess);
     acceptor = new End(acceptingProcess);
   }
