@@ -296,6 +296,11 @@ public final class Request {
     return slots;
   }
 
+  /** Returns whether this is an {@code EXEC} whose {@code WATCH} this process has executed. */
+  boolean hasLocalWatch() {
+    return watchSet != null && watchSet.isStarted();
+  }
+
   /** Returns the arguments to stage before the request is executed. */
   List<LargeValue> getLargeValues() {
     return largeValues;

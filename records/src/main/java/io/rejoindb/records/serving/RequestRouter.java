@@ -340,10 +340,17 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       Reply error = replyForSlot.apply(request.getSlot());
       if (RequestSequence.isNotApplied(error)) {
         request.completeWithError(error);
+      } else if (request.hasLocalWatch() && isRedirection(error)) {
+        // A client would repeat the transaction at the new leader, where it watches nothing.
+        exchange.setReply(Reply.NULL_ARRAY);
       } else {
         exchange.setReply(error);
       }
     }
+  }
+
+  private static boolean isRedirection(Reply reply) {
+    return reply instanceof Reply.SimpleError error && error.code().equals("MOVED");
   }
 
   /** Compares the client's watermark with the commit index. A running process never goes back. */

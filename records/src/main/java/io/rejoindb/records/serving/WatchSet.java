@@ -52,6 +52,11 @@ public final class WatchSet {
     sizeBytes += KEY_OVERHEAD_BYTES + key.length;
   }
 
+  /** Returns whether a {@code WATCH} has been executed, which a redirected one is not. */
+  synchronized boolean isStarted() {
+    return sessionIdentity != null;
+  }
+
   synchronized BitSet listSlots() {
     return (BitSet) slots.clone();
   }

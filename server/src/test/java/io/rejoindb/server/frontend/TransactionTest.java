@@ -66,6 +66,18 @@ class TransactionTest extends FrontendTestBase {
   }
 
   @Test
+  void abortsInsteadOfRedirectingUnlessWatchWasRedirectedToo() throws IOException {
+    client.call("WATCH b");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+    String redirection = "-MOVED 3300 127.0.0.1:7003";
+
+    assertThat(client.callAll("MULTI", "SET b 1", "EXEC")).containsExactly("OK", "QUEUED", "nil");
+    assertThat(client.callAll("WATCH b", "MULTI", "SET b 1", "EXEC"))
+        .containsExactly(redirection, "OK", "QUEUED", redirection);
+  }
+
+  @Test
   void redirectsWholeTransactionAtExec() throws IOException {
     client.callAll("MULTI", "SET b 1");
     server.replica.stopServing(ProposalCallback::onNotApplied);

@@ -44,6 +44,9 @@ public final class Operation {
   @Nullable Reply reply;
   boolean hasBoundVariables;
 
+  /** Is set for a watched transaction that got nil without a committed execution. */
+  boolean isAbortedBeforeExecution;
+
   /** The earliest reached time that any leader has had while the operation was pending. */
   long minReachedMillis = Long.MAX_VALUE;
 
@@ -90,7 +93,7 @@ public final class Operation {
   boolean isRefused() {
     return switch (getErrorCode()) {
       case "NOTAPPLIED", "MOVED", "ROLLEDBACK", "EXECABORT" -> true;
-      default -> false;
+      default -> isAbortedBeforeExecution;
     };
   }
 

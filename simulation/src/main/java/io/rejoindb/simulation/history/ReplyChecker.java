@@ -33,6 +33,8 @@ final class ReplyChecker {
   }
 
   void checkReply(Operation operation) {
+    operation.isAbortedBeforeExecution =
+        isAborted(operation) && paths.stream().noneMatch(path -> isCommitted(path, operation));
     if (operation.isRefused()) {
       paths.forEach(path -> checkRefusal(path, operation));
     } else if (operation.hasResult()) {
@@ -48,9 +50,17 @@ final class ReplyChecker {
     }
   }
 
-  private void checkRefusal(CommittedPath path, Operation operation) {
+  private static boolean isAborted(Operation operation) {
+    return !operation.watches.isEmpty() && Reply.NULL.equals(operation.reply);
+  }
+
+  private static boolean isCommitted(CommittedPath path, Operation operation) {
     Step execution = path.findExecution(operation);
-    if (execution != null && path.isOwnStep(execution)) {
+    return execution != null && path.isOwnStep(execution);
+  }
+
+  private void checkRefusal(CommittedPath path, Operation operation) {
+    if (isCommitted(path, operation)) {
       throw new Violation(
           "RefusedWritesNeverApply", operation + " is committed, but got " + operation.reply);
     }
@@ -68,8 +78,7 @@ final class ReplyChecker {
       if (execution == null || !path.isOwnStep(execution)) {
         return false;
       }
-      if (execution.isWrite()
-          || (!operation.watches.isEmpty() && Reply.NULL.equals(operation.reply))) {
+      if (execution.isWrite() || isAborted(operation)) {
         expectedReplies.add(execution.getExpectedReply());
         Map<Variable, Long> bindings = new LinkedHashMap<>();
         boolean isMatch =
