@@ -1,14 +1,36 @@
-// Usage: node increment.js HOST PORT
-// Runs each "INCR key" line of standard input through ioredis, and prints the reply or the error.
+// Usage: node increment.js ioredis|node-redis HOST:PORT...
+// Runs each "INCR key" line of standard input as it arrives, and prints the reply or the error.
+// The settings are those of docs/clients.md.
 import { createInterface } from 'node:readline';
 import { Cluster } from 'ioredis';
+import { createRunner } from './node-redis-runner.js';
 
-const [host, port] = process.argv.slice(2);
-const cluster = new Cluster([{ host, port: Number(port) }]);
-cluster.on('error', (error) => console.log(`cluster error: ${error}`));
+const [library, ...addresses] = process.argv.slice(2);
+const seeds = addresses
+  .map((address) => address.split(':'))
+  .map(([host, port]) => ({ host, port: Number(port) }));
 
-for await (const line of createInterface({ input: process.stdin })) {
-  const key = line.split(' ')[1];
-  console.log(String(await cluster.incr(key).catch((error) => error)));
+function connectIoredis() {
+  const cluster = new Cluster(seeds, {
+    slotsRefreshInterval: 1000,
+    redisOptions: { connectTimeout: 500, socketTimeout: 2000 },
+  });
+  cluster.on('error', () => {});
+  // ioredis returns to its seeds only when it reconnects.
+  const timer = setInterval(() => cluster.status === 'ready' && cluster.disconnect(true), 3000);
+  cluster.on('refresh', () => timer.refresh());
+  return (key) => cluster.incr(key);
 }
-cluster.disconnect();
+
+function connectNodeRedis() {
+  const runCommand = createRunner(seeds);
+  return (key) => runCommand((cluster) => cluster.incr(key));
+}
+
+const incrementCounter = { ioredis: connectIoredis, 'node-redis': connectNodeRedis }[library]();
+for await (const line of createInterface({ input: process.stdin })) {
+  incrementCounter(line.split(' ')[1])
+    .catch((error) => error)
+    .then((result) => console.log(String(result)));
+}
+process.exit();

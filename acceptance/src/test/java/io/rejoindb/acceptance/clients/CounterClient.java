@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import redis.clients.jedis.HostAndPort;
 
 /**
- * A stock client that increments counters, with the settings that {@code docs/clients.md}
- * recommends.
+ * A stock client that increments counters, with the settings that {@code docs/clients.md} gives for
+ * planned restarts.
  */
 record CounterClient(Increment increment, AutoCloseable resource) implements AutoCloseable {
   /** Sends {@code INCR}, and throws whatever error reaches the application. */
@@ -50,7 +50,7 @@ record CounterClient(Increment increment, AutoCloseable resource) implements Aut
   }
 
   /** Starts a program that answers each command line on standard input with one line. */
-  static CounterClient startProgram(String... command) throws IOException {
+  static CounterClient startProgram(List<String> command) throws IOException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     return new CounterClient(key -> exchangeLine(process, "INCR " + key), process::destroyForcibly);
   }

@@ -3,7 +3,8 @@ package io.rejoindb.acceptance.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.acceptance.fixture.Cli;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.output.ArrayOutput;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
@@ -13,15 +14,16 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.springframework.data.redis.connection.lettuce.LettuceConnection;
+import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
 
 /** Unmodified Redis clients against real processes. */
 class StockClientsTest {
@@ -59,15 +61,24 @@ class StockClientsTest {
 
   @Test
   void ioredisSeesNoErrorInRollingRestart() throws Exception {
-    Path directory = Cli.ROOT.resolve("acceptance/src/test/node");
-    ExternalPrograms.requireInstalled(
-        "ioredis", Files.exists(directory.resolve("node_modules/ioredis")));
     LocalCluster cluster = startCluster();
-    Address seed = getAddresses(cluster).getFirst();
-    String script = directory.resolve("increment.js").toString();
+    List<Address> seeds = getAddresses(cluster).subList(0, 1);
 
     verifyRollingRestart(
-        cluster, CounterClient.startProgram("node", script, seed.host(), "" + seed.port()));
+        cluster, CounterClient.startProgram(ClientLibrary.IOREDIS.createCommand(seeds)));
+  }
+
+  @Test
+  void springDataRedisRunsAConditionalTransaction() throws Exception {
+    LettuceConnectionFactory factory =
+        RecoveringClients.startSpringFactory(getAddresses(startCluster()));
+    clusters.closeLater(factory::destroy);
+
+    for (String key : KEY_OF_EACH_GROUP) {
+      String[] words = {key, "IF", key, "MISSING", "DO", "4", "HINCRBY", key, "capacity", "17"};
+      assertThat(runTransaction(factory, words)).isEqualTo(List.of(1L, List.of(17L)));
+      assertThat(runTransaction(factory, words)).isEqualTo(List.of(0L, 0L));
+    }
   }
 
   @Test
@@ -78,7 +89,8 @@ class StockClientsTest {
 
     verifyRollingRestart(
         cluster,
-        CounterClient.startProgram("redis-cli", "-c", "-h", seed.host(), "-p", "" + seed.port()));
+        CounterClient.startProgram(
+            List.of("redis-cli", "-c", "-h", seed.host(), "-p", "" + seed.port())));
   }
 
   @Test
@@ -97,6 +109,15 @@ class StockClientsTest {
         .contains("\"SET\"", "\"GET\"", "\"INCR\"", "\"HSET\"", "\"MSET")
         .doesNotContainIgnoringCase("error", "warning");
     assertThat(process.exitValue()).isZero();
+  }
+
+  /** The recipe of {@code docs/clients.md}. */
+  private static List<?> runTransaction(LettuceConnectionFactory factory, String... words) {
+    byte[][] arguments = Stream.of(words).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+    try (var connection = (LettuceConnection) factory.getConnection()) {
+      return (List<?>)
+          connection.execute("RJ.TXN", new ArrayOutput<>(ByteArrayCodec.INSTANCE), arguments);
+    }
   }
 
   private LocalCluster startCluster() throws Exception {

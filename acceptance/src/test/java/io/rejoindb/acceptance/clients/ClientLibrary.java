@@ -1,0 +1,61 @@
+package io.rejoindb.acceptance.clients;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
+import io.rejoindb.consensus.model.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The libraries that have a program which answers each line {@code INCR key} with one line. */
+enum ClientLibrary {
+  REJOINDB,
+  JEDIS,
+  LETTUCE,
+  SPRING_DATA_REDIS,
+  IOREDIS,
+  NODE_REDIS,
+  REDIS_PY;
+
+  /** Returns the command line of the program. */
+  List<String> createCommand(List<Address> seeds) throws IOException {
+    Stream<String> program =
+        switch (this) {
+          case REJOINDB, JEDIS, LETTUCE, SPRING_DATA_REDIS -> createJavaCommand();
+          case IOREDIS -> createNodeCommand("ioredis");
+          case NODE_REDIS -> createNodeCommand("node-redis");
+          case REDIS_PY -> createPythonCommand();
+        };
+    return Stream.concat(program, seeds.stream().map(Address::toString)).toList();
+  }
+
+  private Stream<String> createJavaCommand() {
+    return Stream.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xmx128m",
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "--enable-native-access=ALL-UNNAMED",
+        "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
+        "-cp",
+        System.getProperty("java.class.path"),
+        CounterProgram.class.getName(),
+        name());
+  }
+
+  private static Stream<String> createNodeCommand(String library) {
+    Path directory = Cli.ROOT.resolve("acceptance/src/test/node");
+    ExternalPrograms.requireInstalled(library, Files.exists(directory.resolve("node_modules")));
+    return Stream.of("node", directory.resolve("increment.js").toString(), library);
+  }
+
+  private static Stream<String> createPythonCommand() throws IOException {
+    String python = System.getenv().getOrDefault("REJOINDB_CLIENT_PYTHON", "python3");
+    ExternalPrograms.requireInstalled(
+        "redis-py", ExternalPrograms.runProgram("env", python, "-c", "import redis"));
+    return Stream.of(
+        python, Cli.ROOT.resolve("acceptance/src/test/python/increment.py").toString());
+  }
+}
