@@ -169,6 +169,7 @@ public final class Volume implements ImageProvider, Closeable {
    * append.
    */
   public void applyEntries(List<LogEntry> entries) throws IOException {
+    root.raiseFormat(stores.readFormat(entries));
     data.store().apply(entries);
   }
 

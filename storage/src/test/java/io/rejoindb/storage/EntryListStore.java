@@ -3,6 +3,7 @@ package io.rejoindb.storage;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.EntryCodec;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.Checksums;
@@ -24,6 +25,12 @@ final class EntryListStore implements StateStore {
   static final class Factory implements StateStore.Factory {
     EntryListStore current;
     boolean isDiskFull;
+    GroupFormat entryFormat = GroupFormat.INITIAL;
+
+    @Override
+    public GroupFormat readFormat(List<LogEntry> entries) {
+      return entryFormat;
+    }
 
     @Override
     public StateStore open(Disk disk, String directory) throws IOException {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogSummary;
@@ -65,6 +66,21 @@ class VolumeTest {
     DurableState after = subject.volume.getState();
     assertThat(after.generations()).hasSize(2).doesNotHaveDuplicates();
     assertThat(after).isEqualTo(before.withNewGeneration(after.generations().getLast()));
+  }
+
+  @Test
+  void aFormatThatALeaderAppliedButNeverAppendedIsInTheIdentity() throws IOException {
+    DurableState state = subject.volume.getState();
+    subject.volume.saveState(state.withVote(state.term(), state.generations().getLast()));
+    subject.stores.entryFormat = GroupFormat.LATEST;
+
+    subject.volume.applyEntries(createEntries(state.term().value(), 1, 3, 10));
+    subject.stores.current.requestFlush();
+
+    assertThat(IdentityFiles.read(subject.disk).getFormat()).isEqualTo(GroupFormat.LATEST);
+    subject.reopen();
+    assertThat(subject.volume.getLogSummary().base())
+        .isEqualTo(createPosition(state.term().value(), 3));
   }
 
   @Test

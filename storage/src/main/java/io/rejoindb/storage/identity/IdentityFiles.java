@@ -25,7 +25,7 @@ public final class IdentityFiles {
 
   private final Disk disk;
   private final List<String> damagedNames;
-  private IdentityCopy latest;
+  private volatile IdentityCopy latest;
 
   /** The copy to overwrite next. The other is intact, synced and at least as new. */
   private int nextCopy;
@@ -85,7 +85,7 @@ public final class IdentityFiles {
     return latest.identity();
   }
 
-  GroupFormat getFormat() {
+  public GroupFormat getFormat() {
     return latest.format();
   }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The root directory of an owned volume: its identity, and the data directory that the identity
- * names. One thread at a time calls the methods that save.
+ * names. One thread at a time calls the methods that save, except for {@link #raiseFormat}.
  */
 public final class VolumeRoot {
   static final String DATA_PREFIX = "data-";
@@ -134,7 +134,7 @@ public final class VolumeRoot {
     }
     // Release 0.1.0 supports the earlier formats, but only under identity version 1.
     if (format.isAtLeast(GroupFormat.GROUP_SETTINGS) && !files.getFormat().isAtLeast(format)) {
-      files.save(identity, format, blockSize);
+      saveFormat(format);
     }
   }
 
@@ -188,7 +188,13 @@ public final class VolumeRoot {
     return format.open(directory);
   }
 
-  private void save(Identity updated) throws IOException {
+  private synchronized void saveFormat(GroupFormat format) throws IOException {
+    if (!files.getFormat().isAtLeast(format)) {
+      files.save(identity, format, blockSize);
+    }
+  }
+
+  private synchronized void save(Identity updated) throws IOException {
     files.save(updated, files.getFormat(), blockSize);
     identity = updated;
   }
