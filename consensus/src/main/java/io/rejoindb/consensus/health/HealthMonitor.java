@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.Latencies;
 import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.state.Timer;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.state.WriteTracker;
 import io.rejoindb.consensus.status.MemberHealth;
@@ -25,31 +26,45 @@ public final class HealthMonitor {
   /** A degraded member recovers below this share of the threshold. */
   private static final double RECOVERY_SHARE = 0.7;
 
-  private static final int PROBES_PER_SAMPLE = 4;
-
   /** Without writes, one sample in this many counts as a quick sync, so that old ones expire. */
   private static final int IDLE_SAMPLES_PER_SYNC = 10;
 
   private final Peer self;
   private final Timers timers;
+  private final LeaderContact leaderContact;
   private final WriteTracker writes;
   private final PeerProber prober;
-  private final Timer probeTimer;
-  private final MovingMedian sync = new MovingMedian();
-  private final MovingMedian scheduling = new MovingMedian();
+  private final ProbeSchedule schedule;
+  private final MovingMedian sync;
+  private final MovingMedian scheduling;
   private final Set<Peer> degradedPeers = new HashSet<>();
 
   private Map<Peer, Latencies> latencies = Map.of();
+  private long nextLocalSampleTime;
   private long probeCount;
   private long latenessSum;
   private long idleSampleCount;
 
-  public HealthMonitor(Peer self, Timers timers, WriteTracker writes, PeerProber prober) {
+  public HealthMonitor(
+      Peer self,
+      Timers timers,
+      LeaderContact leaderContact,
+      WriteTracker writes,
+      PeerProber prober,
+      ProbeSchedule schedule) {
     this.self = self;
     this.timers = timers;
+    this.leaderContact = leaderContact;
     this.writes = writes;
     this.prober = prober;
-    this.probeTimer = timers.startTimer(0);
+    this.schedule = schedule;
+    this.sync = new MovingMedian(schedule);
+    this.scheduling = new MovingMedian(schedule);
+  }
+
+  /** Returns the highest latency that still counts as similar to {@code baseline}. */
+  static long computeThreshold(long baseline, Timing timing) {
+    return 2 * baseline + timing.electionTimeout() / MARGIN_DIVISOR;
   }
 
   public boolean isDegraded(@Nullable Peer peer) {
@@ -78,13 +93,12 @@ public final class HealthMonitor {
   }
 
   public void tick() {
-    if (probeTimer.isRunning()) {
+    if (!schedule.isProbeDue()) {
       return;
     }
-    latenessSum += timers.now() - probeTimer.getDeadline();
-    // A fixed interval could stay in phase with the period of a CPU quota.
-    probeTimer.start(timers.drawBackoff(timers.getTiming().heartbeatInterval()));
-    if (++probeCount % PROBES_PER_SAMPLE == 0) {
+    latenessSum += schedule.beginProbe();
+    probeCount++;
+    if (timers.isDue(nextLocalSampleTime)) {
       takeLocalSamples();
     }
     Latencies own =
@@ -94,6 +108,10 @@ public final class HealthMonitor {
             prober.getRetransmission(),
             scheduling.getMedian());
     prober.sendPing(own);
+    if (leaderContact.isStandby(self)) {
+      // The standby replaces a leader whose own measurements show nothing.
+      prober.sendExtraPing(leaderContact.findLeader(), schedule.getMinSparseInterval(), own);
+    }
     latencies = prober.listPeerLatencies();
     latencies.put(self, own);
     degradedPeers.retainAll(latencies.keySet());
@@ -101,7 +119,9 @@ public final class HealthMonitor {
   }
 
   private void takeLocalSamples() {
-    scheduling.addSample(latenessSum / PROBES_PER_SAMPLE);
+    nextLocalSampleTime = timers.now() + schedule.getMinSparseInterval();
+    scheduling.addSample(latenessSum / probeCount);
+    probeCount = 0;
     latenessSum = 0;
     long syncLatency = writes.takeMeanLatency();
     idleSampleCount = syncLatency == 0 ? idleSampleCount + 1 : 0;
@@ -110,17 +130,20 @@ public final class HealthMonitor {
     }
   }
 
-  private void classifyMember(Peer peer) {
+  /** Returns the estimate above which {@code peer} becomes degraded. */
+  long computeThresholdFor(Peer peer) {
     long[] others =
         latencies.keySet().stream()
             .filter(other -> !other.equals(peer))
             .mapToLong(this::estimateLeaderLatency)
             .toArray();
-    long threshold =
-        2 * MovingMedian.computeLowerMedian(others)
-            + timers.getTiming().electionTimeout() / MARGIN_DIVISOR;
+    return computeThreshold(MovingMedian.computeLowerMedian(others), timers.getTiming());
+  }
+
+  private void classifyMember(Peer peer) {
+    long threshold = computeThresholdFor(peer);
     // Two members cannot tell which end of their link is slow.
-    if (others.length >= 2
+    if (latencies.size() > 2
         && estimateLeaderLatency(peer) > (isDegraded(peer) ? RECOVERY_SHARE : 1) * threshold) {
       degradedPeers.add(peer);
     } else {

@@ -25,6 +25,9 @@ public final class LeaderHealth {
   /** How long after the handover is due the standby campaigns. It allows for one failed attempt. */
   private static final int OVERDUE_DELAY = 3;
 
+  /** A shorter recovery only pauses the delay, since three quick samples can cause it. */
+  private static final int MIN_RECOVERY_TIME = 3;
+
   private final Timers timers;
   private final Timing timing;
   private final LeaderContact leaderContact;
@@ -32,6 +35,7 @@ public final class LeaderHealth {
   private final Map<Peer, Long> replacementTimes = new HashMap<>();
 
   private @Nullable Peer leader;
+  private long warmUpEndTime;
   private boolean leaderWasDegraded;
   private @Nullable Peer unevaluatedLeader;
   private long evaluationTime;
@@ -42,6 +46,7 @@ public final class LeaderHealth {
   private long toleratedLatency;
   private long toleranceEndTime;
   private long exceededSinceTime = Timers.NEVER;
+  private long recoveredSinceTime = Timers.NEVER;
 
   public LeaderHealth(Timers timers, LeaderContact leaderContact, HealthMonitor monitor) {
     this.timers = timers;
@@ -86,6 +91,7 @@ public final class LeaderHealth {
     }
     if (!current.equals(leader)) {
       leader = current;
+      warmUpEndTime = timers.now() + timing.warmUpTime();
       exceededSinceTime = Timers.NEVER;
     }
     leaderWasDegraded = monitor.isDegraded(current);
@@ -98,10 +104,29 @@ public final class LeaderHealth {
     } else if (timers.isDue(toleranceEndTime)) {
       toleratedLatency = 0;
     }
-    boolean exceeded =
-        leaderWasDegraded && monitor.estimateLeaderLatency(current) > toleratedLatency;
-    exceededSinceTime = exceeded ? Math.min(exceededSinceTime, timers.now()) : Timers.NEVER;
+    recordExcess(
+        leaderWasDegraded && monitor.estimateLeaderLatency(current) > computeTolerance(current));
     replacementTimes.values().removeIf(time -> timers.isDue(time + timing.getHoldDownTime()));
+  }
+
+  private void recordExcess(boolean exceeded) {
+    long now = timers.now();
+    if (exceeded) {
+      exceededSinceTime = Math.min(exceededSinceTime + Math.max(0, now - recoveredSinceTime), now);
+      recoveredSinceTime = Timers.NEVER;
+    } else {
+      recoveredSinceTime = Math.min(recoveredSinceTime, now);
+      if (timers.isDue(recoveredSinceTime + MIN_RECOVERY_TIME * timing.electionTimeout())) {
+        exceededSinceTime = Timers.NEVER;
+      }
+    }
+  }
+
+  /** A new leader's compilers slow it for a while, as they would slow its successor. */
+  private long computeTolerance(Peer current) {
+    return timers.isDue(warmUpEndTime) || exceededSinceTime != Timers.NEVER
+        ? toleratedLatency
+        : Math.max(toleratedLatency, 2 * monitor.computeThresholdFor(current));
   }
 
   private void evaluateReplacement(Peer former, Peer successor) {
@@ -118,6 +143,7 @@ public final class LeaderHealth {
         Math.ceilDiv(Math.max(0, holdDownEndTime - timers.now()), timing.getHoldDownTime());
     long delay = MIN_DELAY + DELAY_INCREMENT * Math.powExact(needlessCount, 3) + extraDelay;
     return unevaluatedLeader == null
+        && recoveredSinceTime == Timers.NEVER
         && timers.isDue(exceededSinceTime + delay * timing.electionTimeout());
   }
 }

@@ -4,11 +4,17 @@ import java.util.Arrays;
 
 /** The median of the last five samples, which start as zeros. One pause does not move it. */
 final class MovingMedian {
+  private final ProbeSchedule schedule;
   private final long[] samples = new long[5];
   private int nextIndex;
   private long median;
 
+  MovingMedian(ProbeSchedule schedule) {
+    this.schedule = schedule;
+  }
+
   void addSample(long sample) {
+    schedule.recordSample(sample, median);
     samples[nextIndex] = sample;
     nextIndex = (nextIndex + 1) % samples.length;
     median = computeLowerMedian(samples.clone());

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * alike, which makes their results comparable. A peer on protocol version 1 stays unmeasured.
  */
 public final class PeerProber {
-  private static final class Link {
-    final MovingMedian roundTrip = new MovingMedian();
-    final MovingMedian outboundRetransmission = new MovingMedian();
+  private final class Link {
+    final MovingMedian roundTrip = new MovingMedian(schedule);
+    final MovingMedian outboundRetransmission = new MovingMedian(schedule);
     long inboundRetransmission;
     long lastPingTime = Timers.MIN_TIME;
     boolean pongPending;
@@ -42,13 +42,20 @@ public final class PeerProber {
   private final PeerTable peers;
   private final Messenger messenger;
   private final Network network;
+  private final ProbeSchedule schedule;
   private final Map<Peer, Link> links = new LinkedHashMap<>();
 
-  public PeerProber(Timers timers, PeerTable peers, Messenger messenger, Network network) {
+  public PeerProber(
+      Timers timers,
+      PeerTable peers,
+      Messenger messenger,
+      Network network,
+      ProbeSchedule schedule) {
     this.timers = timers;
     this.peers = peers;
     this.messenger = messenger;
     this.network = network;
+    this.schedule = schedule;
   }
 
   public void onPing(Peer sender, Message.Ping ping) {
@@ -75,6 +82,16 @@ public final class PeerProber {
     links.entrySet().stream()
         .min(Comparator.comparingLong(entry -> entry.getValue().lastPingTime))
         .ifPresent(entry -> sendPingTo(entry.getKey(), entry.getValue(), own));
+  }
+
+  /**
+   * Sends {@code own} to {@code peer} out of turn, unless it got a ping within {@code interval}.
+   */
+  void sendExtraPing(@Nullable Peer peer, long interval, Latencies own) {
+    Link link = links.get(peer);
+    if (peer != null && link != null && timers.isDue(link.lastPingTime + interval)) {
+      sendPingTo(peer, link, own);
+    }
   }
 
   long getRoundTrip() {

@@ -8,6 +8,7 @@ import io.rejoindb.consensus.election.CandidateOrder;
 import io.rejoindb.consensus.health.HealthMonitor;
 import io.rejoindb.consensus.health.LeaderHealth;
 import io.rejoindb.consensus.health.PeerProber;
+import io.rejoindb.consensus.health.ProbeSchedule;
 import io.rejoindb.consensus.leader.Handover;
 import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;
@@ -72,8 +73,18 @@ public final class DataMember implements MemberBehavior {
     this.admissionState = admissionState;
     applier = new LogApplier(state, timers, shared.ports().storage(), log, log.getCommitIndex());
     clock = new LocalClock(state, timers, shared.ports().listener(), shared.ports().wallClock());
-    prober = new PeerProber(timers, shared.peers(), shared.messenger(), shared.ports().network());
-    health = new HealthMonitor(state.getSelf(), timers, state.getWrites(), prober);
+    ProbeSchedule probeSchedule = new ProbeSchedule(timers);
+    prober =
+        new PeerProber(
+            timers, shared.peers(), shared.messenger(), shared.ports().network(), probeSchedule);
+    health =
+        new HealthMonitor(
+            state.getSelf(),
+            timers,
+            shared.leaderContact(),
+            state.getWrites(),
+            prober,
+            probeSchedule);
     leaderHealth = new LeaderHealth(timers, shared.leaderContact(), health);
     leadership =
         new Leadership(

@@ -3,7 +3,7 @@ package io.rejoindb.consensus.model;
 import java.time.Duration;
 
 /**
- * What a data member has measured in the last two seconds, in nanoseconds.
+ * What a data member has recently measured, in nanoseconds.
  *
  * @param syncNanos from the submission of a write to its completion
  * @param roundTripNanos to the median peer

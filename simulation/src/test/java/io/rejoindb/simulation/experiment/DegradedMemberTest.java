@@ -11,6 +11,7 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.network.LinkQuality;
 import io.rejoindb.simulation.network.Links;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,30 @@ class DegradedMemberTest {
     assertThat(group.getLeaderName()).isNotIn("A", successor);
   }
 
+  @Test
+  void newLeaderMayBeSlightlySlowOnlyWhileItWarmsUp() {
+    String successor = group.getStandbyName();
+    group.script.transferLeadership(successor);
+    group
+        .cluster
+        .getNetwork()
+        .getLinks()
+        .setSendDelay(group.getProcess(successor).getAddress(), 11 * MILLISECOND);
+
+    assertThat(countElectionsFor(9 * SECOND)).isZero();
+    assertThat(countElectionsFor(5 * SECOND)).isOne();
+  }
+
+  @Test
+  void pingsAreSparseWhileLatenciesAreConstant() {
+    assertPingsAreSparse();
+
+    injectFault(Fault.DELAY, "B");
+    group.loop.runFor(5 * SECOND);
+
+    assertPingsAreSparse();
+  }
+
   /** One message in fifty is late, and each machine is paused for about 5% of the time. */
   @Test
   void leaderStaysOnNoisyMachines() {
@@ -120,6 +145,22 @@ class DegradedMemberTest {
     group.script.listProcesses("ABCDEW").forEach(this::schedulePauses);
 
     assertThat(countElectionsFor(120 * SECOND)).isZero();
+  }
+
+  private void assertPingsAreSparse() {
+    AtomicInteger pingCount = new AtomicInteger();
+    group
+        .cluster
+        .getNetwork()
+        .addDropFilter((_, _, message) -> {
+          if (message instanceof Message.Ping) {
+            pingCount.incrementAndGet();
+          }
+          return false;
+        });
+    group.loop.runFor(10 * SECOND);
+
+    assertThat(pingCount.get() / HealthyGroup.DATA_MEMBER_COUNT).isBetween(25, 45);
   }
 
   private void schedulePauses(ReplicaProcess process) {
