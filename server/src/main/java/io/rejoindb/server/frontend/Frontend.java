@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.model.ClusterId;
@@ -35,6 +36,9 @@ public final class Frontend {
   private static final byte[] TOO_MANY_CLIENTS =
       "-ERR max number of clients reached\r\n".getBytes(US_ASCII);
   private static final long DRAIN_POLL_MILLIS = 5;
+
+  /** A standby's connections idle for days, and NAT gateways drop such flows after minutes. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
   /**
    * While draining, a connection stays open until it has been silent for this long. The port stays
@@ -149,6 +153,7 @@ public final class Frontend {
         Channels.createServerBootstrap()
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
             .group(coreLoop)
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(

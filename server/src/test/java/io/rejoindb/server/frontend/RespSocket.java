@@ -28,6 +28,10 @@ final class RespSocket implements AutoCloseable {
     socket.connect(address);
   }
 
+  int getServerPort() {
+    return socket.getPort();
+  }
+
   String call(String command) throws IOException {
     send(command);
     return receive();

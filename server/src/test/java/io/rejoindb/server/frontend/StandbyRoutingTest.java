@@ -8,6 +8,10 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.StandbyHint;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class StandbyRoutingTest extends FrontendTestBase {
@@ -30,6 +34,30 @@ class StandbyRoutingTest extends FrontendTestBase {
     await().until(() -> server.getCount(FrontendCounter.HOLDS) == 1);
     server.replica.startServing();
     assertThat(stockClient.receive()).isEqualTo("OK");
+  }
+
+  @Test
+  void probesAnIdleConnectionWithinAMinute() throws IOException {
+    startFollower();
+    client.call("RJ.STANDBY");
+
+    await()
+        .until(
+            () -> listKeepaliveSeconds(client.getServerPort()),
+            seconds -> seconds.size() == 1 && seconds.getFirst() <= 60);
+  }
+
+  /** Returns the time to the next keepalive probe of each socket that is bound to {@code port}. */
+  private static List<Long> listKeepaliveSeconds(int port) throws IOException {
+    Path ipv6Table = Path.of("/proc/net/tcp6");
+    String sockets =
+        Files.readString(Path.of("/proc/net/tcp"))
+            + (Files.exists(ipv6Table) ? Files.readString(ipv6Table) : "");
+    return Pattern.compile(": \\w+:%04X \\S+ 01 \\S+ 02:(\\w+)".formatted(port))
+        .matcher(sockets)
+        .results()
+        .map(match -> Long.parseLong(match.group(1), 16) / 100)
+        .toList();
   }
 
   @Test
