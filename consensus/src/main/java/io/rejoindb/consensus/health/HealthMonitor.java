@@ -37,6 +37,7 @@ public final class HealthMonitor {
   private final ProbeSchedule schedule;
   private final MovingMedian sync;
   private final MovingMedian scheduling;
+  private final SlowMembers slowMembers;
   private final Set<Peer> degradedPeers = new HashSet<>();
 
   private Map<Peer, Latencies> latencies = Map.of();
@@ -58,6 +59,7 @@ public final class HealthMonitor {
     this.writes = writes;
     this.prober = prober;
     this.schedule = schedule;
+    this.slowMembers = new SlowMembers(timers.getTiming());
     this.sync = new MovingMedian(schedule);
     this.scheduling = new MovingMedian(schedule);
   }
@@ -82,6 +84,10 @@ public final class HealthMonitor {
     return isDegraded(peer) ? requireNonNull(latencies.get(peer)).describeLargestPart() : null;
   }
 
+  boolean isSlow(Peer peer) {
+    return slowMembers.contains(peer);
+  }
+
   /** Returns false for a peer that is not measured. */
   boolean isHealthy(Peer peer) {
     return latencies.containsKey(peer) && !isDegraded(peer);
@@ -100,6 +106,10 @@ public final class HealthMonitor {
     probeCount++;
     if (timers.isDue(nextLocalSampleTime)) {
       takeLocalSamples();
+      slowMembers.retainPeers(latencies.keySet());
+      for (Peer peer : latencies.keySet()) {
+        slowMembers.addSample(peer, estimateLeaderLatency(peer), computeMedianOfOthers(peer));
+      }
     }
     Latencies own =
         new Latencies(
@@ -132,12 +142,16 @@ public final class HealthMonitor {
 
   /** Returns the estimate above which {@code peer} becomes degraded. */
   long computeThresholdFor(Peer peer) {
+    return computeThreshold(computeMedianOfOthers(peer), timers.getTiming());
+  }
+
+  private long computeMedianOfOthers(Peer peer) {
     long[] others =
         latencies.keySet().stream()
             .filter(other -> !other.equals(peer))
             .mapToLong(this::estimateLeaderLatency)
             .toArray();
-    return computeThreshold(MovingMedian.computeLowerMedian(others), timers.getTiming());
+    return MovingMedian.computeLowerMedian(others);
   }
 
   private void classifyMember(Peer peer) {

@@ -59,6 +59,10 @@ public final class LeaderHealth {
     return monitor.isDegraded(peer);
   }
 
+  public boolean isSlow(Peer peer) {
+    return monitor.isSlow(peer);
+  }
+
   public boolean isLeaderDegraded() {
     return monitor.isDegraded(leader);
   }

@@ -146,6 +146,7 @@ public final class StandbySelector {
     return compareFitness()
         .thenComparing(voter -> !voter.getPeer().name().equals(preferredName))
         .thenComparing(voter -> !restarts.hasRestarted(getUptime(voter)))
+        .thenComparing(voter -> health.isSlow(voter.getPeer()))
         .thenComparingInt(
             voter -> leaderCounter.countLeadersBeside(getSeat(voter.getPeer().name())));
   }

@@ -119,10 +119,26 @@ class DegradedMemberTest {
         .cluster
         .getNetwork()
         .getLinks()
-        .setSendDelay(group.getProcess(successor).getAddress(), 11 * MILLISECOND);
+        .setSendDelay(group.getProcess(successor).getAddress(), 9 * MILLISECOND);
 
     assertThat(countElectionsFor(9 * SECOND)).isZero();
     assertThat(countElectionsFor(5 * SECOND)).isOne();
+  }
+
+  @Test
+  void slightlySlowStandbyIsReplacedOnlyIfThatLasts() {
+    String standby = group.getStandbyName();
+    group
+        .cluster
+        .getNetwork()
+        .getLinks()
+        .setSendDelay(group.getProcess(standby).getAddress(), 3 * MILLISECOND);
+
+    group.loop.runFor(6 * SECOND);
+    assertThat(group.getStandbyName()).isEqualTo(standby);
+
+    assertThat(countElectionsFor(10 * SECOND)).isZero();
+    assertThat(group.getStandbyName()).isNotEqualTo(standby);
   }
 
   @Test
@@ -143,8 +159,10 @@ class DegradedMemberTest {
         .getNetwork()
         .setQuality(new LinkQuality(1_600 * MICROSECOND, 0, 0, 0.02, 8 * MILLISECOND));
     group.script.listProcesses("ABCDEW").forEach(this::schedulePauses);
+    String standby = group.getStandbyName();
 
     assertThat(countElectionsFor(120 * SECOND)).isZero();
+    assertThat(group.getStandbyName()).isEqualTo(standby);
   }
 
   private void assertPingsAreSparse() {
