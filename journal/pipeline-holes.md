@@ -32,6 +32,21 @@ Only the last was built. It has three exceptions:
 
 - A connection that many threads share is never silent. Its refusal ends after 500 ms spent between requests. A slow
   producer that ignores replies looks the same, and can still get a hole.
-- `MOVED` is not withheld, or every handover would cost 100 ms. Later writes get `MOVED` anyway, unless this very
-  process becomes the leader while they are in transit.
+- The first `MOVED` is not withheld, or every handover would cost 100 ms; see below.
 - The Java client promises no order between concurrent calls, so it opts out with `CLIENT CAPA independent-writes`, which 0.1.0 ignores.
+
+## After a redirection
+
+At first, a process that became the leader while a pipeline arrived redirected its start and executed the rest. A review
+reproduced that in 3 of 3 runs. The simulator's check had an exemption for the case, which is now removed.
+
+A redirected write now starts the same search for the pipeline's end, but its reply is sent at once. Only a write that the process
+would execute before that end starts a withheld refusal.
+
+| That write gets | Verdict |
+| --- | --- |
+| `NOTAPPLIED` | Stock clients pass it to the application, though they may only have followed two redirections within 100 ms |
+| `MOVED` to this process | Accurate, but clients are promised that a replica never redirects to itself |
+| **The earlier `MOVED`** | Chosen. It may be stale, which any redirection can be. |
+
+Only the last was built. It costs a client that returns within 100 ms of a redirection another 100 ms, or 500 ms if it never pauses.

@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,9 +223,21 @@ public final class Request {
   public boolean refuseIfBehindRefusal() {
     Reply error = findEarlierRefusal();
     if (error != null) {
-      completeWithError(error);
+      completeWithError(requireNonNullElse(findEarlierRedirection(), error));
     }
     return error != null;
+  }
+
+  /** Returns the reply for a write that may be in one pipeline with a redirected one, or null. */
+  @Nullable Reply findEarlierRedirection() {
+    return isWrite && sequence != null ? sequence.findRedirection(number, slot) : null;
+  }
+
+  /** Keeps this process from executing the later writes of the request's pipeline. */
+  void markRedirected(IntFunction<Reply> replyForSlot) {
+    if (isWrite && sequence != null) {
+      sequence.markRedirected(number, replyForSlot);
+    }
   }
 
   /**

@@ -236,7 +236,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       if (next.getRequest().refuseIfBehindRefusal()) {
         continue;
       }
-      if (!stream.tryForward(next, loop, this)) {
+      if (next.getRequest().findEarlierRedirection() != null
+          || !stream.tryForward(next, loop, this)) {
         return false;
       }
       activeStream = stream;
@@ -246,6 +247,12 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private void submit(E exchange) {
+    Reply redirection = exchange.getRequest().findEarlierRedirection();
+    if (redirection != null) {
+      // Unlike the first redirection, this one opens a refusal, so that the retry is executed.
+      exchange.getRequest().completeWithError(redirection);
+      return;
+    }
     if (submitted.isEmpty()) {
       sequence.endDeferral();
     }
@@ -338,19 +345,18 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         continue;
       }
       Reply error = replyForSlot.apply(request.getSlot());
+      if (RequestSequence.isRedirection(error)) {
+        request.markRedirected(replyForSlot);
+      }
       if (RequestSequence.isNotApplied(error)) {
         request.completeWithError(error);
-      } else if (request.hasLocalWatch() && isRedirection(error)) {
+      } else if (request.hasLocalWatch() && RequestSequence.isRedirection(error)) {
         // A client would repeat the transaction at the new leader, where it watches nothing.
         exchange.setReply(Reply.NULL_ARRAY);
       } else {
         exchange.setReply(error);
       }
     }
-  }
-
-  private static boolean isRedirection(Reply reply) {
-    return reply instanceof Reply.SimpleError error && error.code().equals("MOVED");
   }
 
   /** Compares the client's watermark with the commit index. A running process never goes back. */

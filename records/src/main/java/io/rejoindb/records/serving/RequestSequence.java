@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryAccount;
 import io.rejoindb.resp.Reply;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,16 @@ public final class RequestSequence {
 
   /** The last request that an ended refusal covers. Those before that refusal are all done. */
   private volatile long lastCoveredNumber;
+
+  /** The reply, by slot, that the latest redirected write got. */
+  private @Nullable IntFunction<Reply> redirection;
+
+  private long lastRedirectedNumber;
+
+  /** The last request that may be in one pipeline with that write, or {@code NONE} until known. */
+  private long redirectionEndNumber;
+
+  private volatile boolean isRefusalARedirection;
 
   /** The replies of the requests are reserved from {@code replyAccount}. */
   public RequestSequence(MemoryAccount replyAccount) {
@@ -67,6 +78,39 @@ public final class RequestSequence {
   public synchronized void endRefusal() {
     lastCoveredNumber = lastNumber;
     firstRefusedNumber = NONE;
+    endRedirection();
+  }
+
+  /** Returns whether the pipeline of a redirected write may still be arriving. */
+  public boolean isRedirectionOpen() {
+    return redirectionEndNumber == NONE;
+  }
+
+  public long getLastRedirectedNumber() {
+    return lastRedirectedNumber;
+  }
+
+  /** Declares that writes added from now on are in no pipeline with a redirected one. */
+  public void endRedirection() {
+    redirectionEndNumber = Math.min(redirectionEndNumber, lastNumber);
+  }
+
+  void markRedirected(long number, IntFunction<Reply> replyForSlot) {
+    if (!hasIndependentWrites) {
+      redirection = replyForSlot;
+      lastRedirectedNumber = number;
+      redirectionEndNumber = NONE;
+    }
+  }
+
+  /** Returns the reply for the write with {@code number}, or null if it follows no redirection. */
+  @Nullable Reply findRedirection(long number, int slot) {
+    // A client repeats a redirected write by itself, which must not pass another kind of refusal.
+    return redirection == null
+            || number > redirectionEndNumber
+            || (findRefusal(number) != null && !isRefusalARedirection)
+        ? null
+        : redirection.apply(slot);
   }
 
   /** Lets the deferred requests be executed. No request may be in flight. */
@@ -77,6 +121,7 @@ public final class RequestSequence {
   synchronized void markRefused(long number, Reply error) {
     if (!hasIndependentWrites && number > lastCoveredNumber && number < firstRefusedNumber) {
       laterWriteError = isNotApplied(error) ? error : EARLIER_WRITE_ERROR;
+      isRefusalARedirection = isRedirection(error);
       firstRefusedNumber = number;
     }
   }
@@ -93,6 +138,10 @@ public final class RequestSequence {
 
   boolean isBehindDeferral(long number) {
     return number > firstDeferredNumber;
+  }
+
+  static boolean isRedirection(Reply reply) {
+    return reply instanceof Reply.SimpleError error && error.code().equals("MOVED");
   }
 
   public static boolean isNotApplied(Reply reply) {

@@ -386,6 +386,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       moveTimer.cancel(false);
       moveTimer = null;
     }
+    pipelineRefusal.cancelCheck();
     isMoving = true;
     channel.config().setAutoRead(false);
     router.close();

@@ -2,7 +2,9 @@ package io.rejoindb.server.frontend;
 
 import io.netty.channel.Channel;
 import io.rejoindb.records.serving.RequestSequence;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the end of a pipeline in which a write was refused, up to which later writes are refused.
@@ -10,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * <p>RESP does not mark that end, and the rest of the pipeline may still be in transit. The refusal
  * is therefore withheld until the client pauses between two requests: whatever it has sent without
  * knowing of the refusal is refused, and a retry never is.
+ *
+ * <p>A redirection is sent at once, and the same checks find the end of its pipeline. A refusal
+ * starts only if this process would execute a write before that end.
  */
 final class PipelineRefusal {
   /**
@@ -27,7 +32,8 @@ final class PipelineRefusal {
   private final RequestReader reader;
   private final Runnable onChange;
   private boolean isActive;
-  private boolean isCheckScheduled;
+  private @Nullable ScheduledFuture<?> scheduledCheck;
+  private long lastRedirectedNumber;
   private int silentCheckCount;
   private int boundaryCheckCount;
 
@@ -40,7 +46,7 @@ final class PipelineRefusal {
     this.onChange = onChange;
   }
 
-  /** Returns whether checks, which run on the connection's present event loop, have yet to end. */
+  /** Returns whether a refusal awaits the end of its pipeline. */
   boolean isActive() {
     return isActive;
   }
@@ -68,25 +74,43 @@ final class PipelineRefusal {
    * Schedules the next check, unless only further progress of the connection can change its result.
    */
   void scheduleCheck() {
-    if (isActive
-        && !isCheckScheduled
+    if (!isActive && lastRedirectedNumber != sequence.getLastRedirectedNumber()) {
+      lastRedirectedNumber = sequence.getLastRedirectedNumber();
+      boundaryCheckCount = 0;
+    }
+    if ((isActive || sequence.isRedirectionOpen())
+        && scheduledCheck == null
         && !reader.hasInput()
         && (silentCheckCount < PAUSE_CHECK_COUNT || reader.isBetweenRequests())) {
-      isCheckScheduled = true;
-      channel.eventLoop().schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      scheduledCheck =
+          channel
+              .eventLoop()
+              .schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Must be called before the connection leaves its event loop. */
+  void cancelCheck() {
+    if (scheduledCheck != null) {
+      scheduledCheck.cancel(false);
+      scheduledCheck = null;
     }
   }
 
   private void checkInput() {
-    isCheckScheduled = false;
+    scheduledCheck = null;
     boolean isAtBoundary = reader.isBetweenRequests();
     silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
     boundaryCheckCount += isAtBoundary ? 1 : 0;
     if (isAtBoundary
         && (silentCheckCount >= PAUSE_CHECK_COUNT
             || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
-      isActive = false;
-      sequence.endRefusal();
+      if (isActive) {
+        isActive = false;
+        sequence.endRefusal();
+      } else {
+        sequence.endRedirection();
+      }
     }
     onChange.run();
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -70,12 +71,47 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
+  void newLeaderRedirectsTheRestOfARedirectedPipelineButNotTheRetry() throws IOException {
+    redirectWriteAndBecomeLeader();
+
+    client.sendRaw(" 1\r\nGET b\r\nSET c 1\r\n");
+
+    assertThat(client.receive(3))
+        .containsExactly("-MOVED 3300 127.0.0.1:7003", "nil", "-MOVED 7365 127.0.0.1:7003");
+    assertThat(client.callAll("DBSIZE", "SET b 1")).containsExactly("0", "OK");
+  }
+
+  @Test
+  void independentWritesPassARedirection() throws IOException {
+    redirectWriteAndBecomeLeader("CLIENT CAPA independent-writes");
+
+    client.sendRaw(" 1\r\n");
+
+    assertThat(client.receive()).isEqualTo("OK");
+  }
+
+  @Test
   void independentWritesPassARefusal() throws IOException {
     startLeader();
 
     var replies = client.callAll("CLIENT CAPA independent-writes", OVERSIZED_SET, "SET b 1");
 
     assertThat(listCodes(replies)).containsExactly("OK", "-ERR", "OK");
+  }
+
+  /** Leaves a second write partly sent. */
+  private void redirectWriteAndBecomeLeader(String... handshakeCommands) throws IOException {
+    startFollower();
+    client.callAll(handshakeCommands);
+    server.setLeader("orders-0-1");
+    assertThat(client.call("GET b")).startsWith("-MOVED");
+    long startNanos = System.nanoTime();
+    assertThat(client.call("SET b 1")).startsWith("-MOVED");
+    client.sendRaw("SET {b}done");
+    // A longer pause of this thread ends the pipeline.
+    assumeThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(80));
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
   }
 
   private static List<String> listCodes(List<String> replies) {

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespEncoder;
@@ -36,7 +35,6 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
   private static final long MAX_SEGMENT_GAP = 20 * MILLISECOND;
 
   private static final long MAX_READ_PAUSE = 800 * MILLISECOND;
-  private static final int MIN_SERVER_READ_BYTES = MemoryUse.INPUT.getAllowanceBytes();
 
   private final Environment environment;
   private final SeededRandom random;
@@ -111,12 +109,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
     unsentBytes = Unpooled.buffer();
     boolean isSplit = random.drawChance(0.15) && bytes.isReadable();
     // The server reads whatever has arrived, so earlier bytes could move the end of its read.
-    boolean arrivesAtOnce =
-        !isSplit
-            && bytes.readableBytes() <= MIN_SERVER_READ_BYTES
-            && lastArrivalTime < environment.loop().getTime()
-            && !channel.hasReceivedBytes();
-    List<Operation> operations = checker.addPipeline(history, distinctContents, arrivesAtOnce);
+    List<Operation> operations = checker.addPipeline(history, distinctContents);
     operations.forEach(
         operation -> environment.trace().recordMessage("client", operation::toString));
     if (isSplit) {

@@ -12,14 +12,9 @@ public final class ConnectionHistory {
    * Operations that a client sends without a pause.
    *
    * @param firstPendingIndex the connection's oldest operation that had no reply at that time
-   * @param arrivesAtOnce whether the server receives all of them in one read of the socket
    */
   record Pipeline(
-      int firstIndex,
-      int firstPendingIndex,
-      long sendEventCount,
-      long sendTimeMillis,
-      boolean arrivesAtOnce) {}
+      int firstIndex, int firstPendingIndex, long sendEventCount, long sendTimeMillis) {}
 
   final boolean hasIndependentWrites;
   private final String name;
@@ -39,14 +34,13 @@ public final class ConnectionHistory {
     return operations.subList(repliedCount, operations.size());
   }
 
-  List<Operation> addPipeline(List<Operation.Content> contents, boolean arrivesAtOnce) {
+  List<Operation> addPipeline(List<Operation.Content> contents) {
     Pipeline pipeline =
         new Pipeline(
             operations.size(),
             repliedCount,
             loop.getEventCount(),
-            ProcessClocks.getCorrectMillis(loop),
-            arrivesAtOnce);
+            ProcessClocks.getCorrectMillis(loop));
     for (Operation.Content content : contents) {
       operations.add(
           new Operation(

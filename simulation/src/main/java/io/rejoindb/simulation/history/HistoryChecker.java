@@ -64,8 +64,8 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
 
   /** Records operations that a client sends now, none of which may be ambiguous. */
   public List<Operation> addPipeline(
-      ConnectionHistory connection, List<Operation.Content> contents, boolean arrivesAtOnce) {
-    List<Operation> operations = connection.addPipeline(contents, arrivesAtOnce);
+      ConnectionHistory connection, List<Operation.Content> contents) {
+    List<Operation> operations = connection.addPipeline(contents);
     for (Operation operation : operations) {
       if (operation.content.isWrite()) {
         openWrites.put(operation.content.commands().getFirst(), operation);

@@ -28,14 +28,9 @@ final class PipelineOrder {
   }
 
   private static void checkNoHole(CommittedPath path, Operation earlier, Operation committed) {
-    // A redirection stops only the writes that the server has received by then.
-    boolean mayBeRedirected =
-        !earlier.pipeline.arrivesAtOnce()
-            && (earlier.reply == null || earlier.getErrorCode().equals("MOVED"));
     if (earlier.content.isWrite()
         && !earlier.connection.hasIndependentWrites
         && earlier.pipeline.equals(committed.pipeline)
-        && !mayBeRedirected
         && earlier.executions.stream()
             .noneMatch(step -> path.containsStep(step) || !path.isOwnStep(step))) {
       throw new Violation(

@@ -98,10 +98,6 @@ public final class SimulatedChannel extends AbstractChannel {
     scheduleRead();
   }
 
-  public boolean hasReceivedBytes() {
-    return receiveBuffer.isReadable();
-  }
-
   /** Empties the send buffer, which lets the server write more. */
   public ByteBuf takeSentBytes() {
     ByteBuf bytes = sendBuffer;
