@@ -55,7 +55,17 @@ run kept no log. Since 2141fdc, a leader had become replaceable after 120 ms of 
 
 Still open:
 
-- A long transaction with a command without a key is refused for as long as any other write arrives.
 - Three transactions that compute for minutes occupy all forks, also after their clients have gone.
 - A request reserves its declared size. Beside 2,000 connections that each declared 8 MB and then paused, a `SET` of 100 KB waited 8.7 s.
 - Eight `MSET`s of 65,000 keys delay small requests by 200 to 300 ms.
+
+## Transactions on all slots
+
+A long transaction that writes and has a command without a key conflicts with every other write. Its locked attempt was limited to
+8 MiB of work, so under any write load it never ran, though 0.1.0 ran it. The benchmark accepted that refusal, and so measured nothing.
+
+| Option | Verdict |
+| --- | --- |
+| A higher limit | Some legal transaction still never runs. |
+| Merge `FLUSHALL` whatever other slots have changed | It would delay nobody, but does nothing for `DBSIZE`, `KEYS` or `SCAN`. Not built. |
+| **No limit** | Chosen. The group's writes wait for one execution, and are refused after a second. Reads go on. |

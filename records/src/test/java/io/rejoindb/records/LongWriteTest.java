@@ -140,16 +140,21 @@ class LongWriteTest {
   }
 
   @Test
-  void longTransactionWithoutASlotIsRefusedInsteadOfLockingAll() {
+  void conflictRepeatsATransactionWithoutASlotWithAllSlotsLocked() {
     String[] commands =
         SchedulingTest.createCommands(10, index -> index == 9 ? "FLUSHALL" : LONG_STEP);
     SteppedConnection connection =
         replica.connect().sendRequests(List.of(createExec(null, commands)));
     replica.runUntilIdle();
     finishAttemptAfter("SET b 1");
+    SteppedConnection locked = replica.start("INCR b");
+    assertThat(locked.getReplies()).isEmpty();
+    assertThat(replica.call("GET b")).isEqualTo("1");
+
     replica.releaseAll();
-    assertThat(connection.getReplies()).singleElement().asString().startsWith("NOTAPPLIED");
-    assertThat(replica.call("DBSIZE")).isEqualTo("2");
+    assertThat(connection.getReplies()).containsExactly("[" + "1000 ".repeat(9) + "OK]");
+    assertThat(locked.getReplies()).containsExactly("1");
+    assertThat(replica.call("DBSIZE")).isEqualTo("1");
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.KeyspaceFork;
-import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.RequestDecoder;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * A request of the write executor that is too long for its loop, and its latest attempt in a fork.
  */
 final class LongWrite {
-  /** The most work that a request may do while no other can write. */
-  private static final long MAX_EXCLUSIVE_WORK_BYTES = 8 << 20;
-
   private static final int MIN_VERSION_COUNT = 256;
 
   final WriteQueue queue;
@@ -61,17 +57,12 @@ final class LongWrite {
 
   /** Executes the request in {@link #fork}. Runs on a worker. */
   void executeAttempt(SessionContext context) {
-    boolean isExclusive = holdsLock() && slots.cardinality() == HashSlots.SLOT_COUNT;
     isAborted = true;
     var _ =
         context.tryReadSnapshot(snapshot -> {
           MeteredRows rows = new MeteredRows(snapshot, () -> isCancelled);
           try {
-            request.execute(
-                requireNonNull(fork)
-                    .openWriter(
-                        rows.limitWork(
-                            isExclusive ? MAX_EXCLUSIVE_WORK_BYTES : MeteredRows.NO_LIMIT)));
+            request.execute(requireNonNull(fork).openWriter(rows));
             isAborted = false;
           } catch (WorkLimitException _) {
             // The request is refused.

@@ -136,17 +136,7 @@ public final class HeavyInputRunner {
       Collections.addAll(
           steps, Step.expectLine("+OK", "SET", "{x}", 1), Step.expectLine("+OK", "FLUSHALL"));
     }
-    return () -> {
-      try {
-        runSteps(Step.wrapInTransaction(steps));
-      } catch (UnexpectedReplyException failure) {
-        // The leader refuses a long transaction on all slots rather than make the probe wait.
-        if (!failure.isNotApplied()) {
-          throw failure;
-        }
-        System.err.println("Range deletions: " + failure.getMessage());
-      }
-    };
+    return () -> runSteps(Step.wrapInTransaction(steps));
   }
 
   /** The hash has one field more than are deleted one by one. */
