@@ -55,7 +55,6 @@ run kept no log. Since 2141fdc, a leader had become replaceable after 120 ms of 
 
 Still open:
 
-- Three transactions that compute for minutes occupy all forks, also after their clients have gone.
 - A request reserves its declared size. Beside 2,000 connections that each declared 8 MB and then paused, a `SET` of 100 KB waited 8.7 s.
 - Eight `MSET`s of 65,000 keys delay small requests by 200 to 300 ms.
 
@@ -69,3 +68,10 @@ A long transaction that writes and has a command without a key conflicts with ev
 | A higher limit | Some legal transaction still never runs. |
 | Merge `FLUSHALL` whatever other slots have changed | It would delay nobody, but does nothing for `DBSIZE`, `KEYS` or `SCAN`. Not built. |
 | **No limit** | Chosen. The group's writes wait for one execution, and are refused after a second. Reads go on. |
+
+## Occupied forks
+
+Three transactions that computed for minutes occupied all forks, also after their clients had gone. Cancelling on disconnection
+is not enough: an orderly close looks like the half-close of a client that still reads, and a client that stays does the same harm.
+So only two forks may exceed 128 MiB of work, and those stop once their connection is reset or closed by the server.
+Suspending a fork instead would keep its memory, which the limit of three is there to bound.

@@ -3,12 +3,15 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.HashSlots;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongWriteTest {
   private static final String LONG_STEP = "LCS {t}long {t}long LEN";
   private static final String LONG_TXN = "RJ.TXN {t} DO 4 " + LONG_STEP;
+
+  /** Exceeds the work that needs no permit. */
+  private static final String UNLIMITED_TXN = "RJ.TXN {t}" + (" DO 4 " + LONG_STEP).repeat(70);
 
   private final SteppedReplica replica = new SteppedReplica();
 
@@ -155,6 +161,37 @@ class LongWriteTest {
     assertThat(connection.getReplies()).containsExactly("[" + "1000 ".repeat(9) + "OK]");
     assertThat(locked.getReplies()).containsExactly("1");
     assertThat(replica.call("DBSIZE")).isEqualTo("1");
+  }
+
+  @Test
+  void requestsOfUnlimitedWorkLeaveAForkForOthers() {
+    List<SteppedConnection> connections = new ArrayList<>();
+    connections.add(replica.start(UNLIMITED_TXN));
+    connections.add(replica.start(UNLIMITED_TXN));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    connections.add(replica.start(UNLIMITED_TXN + " DO 2 INCR {t}a"));
+    SteppedConnection shorter = replica.start(LONG_TXN + " DO 2 INCR {t}a");
+
+    replica.releaseAll();
+    assertThat(shorter.getReplies()).containsExactly("[1 [1000 1]]");
+    assertThat(connections).flatMap(SteppedConnection::getReplies).isEmpty();
+
+    replica.deliverResults(results);
+    assertThat(connections).flatMap(SteppedConnection::getReplies).hasSize(3);
+    assertThat(replica.call("GET {t}a")).isEqualTo("2");
+  }
+
+  @Test
+  void requestOfUnlimitedWorkStopsOnceItsConnectionHasClosed() {
+    Request request = TestConnection.parseRequest(UNLIMITED_TXN + " DO 2 INCR {t}a");
+    replica.connect().sendRequests(List.of(request));
+    replica.runUntilIdle();
+
+    request.release(new MemoryBudget(0).openAccount(MemoryUse.REQUESTS).createReservation());
+    replica.releaseAll();
+
+    assertThat(request.isDone()).isTrue();
+    assertThat(replica.call("GET {t}a")).isEqualTo("nil");
   }
 
   @Test

@@ -5,17 +5,22 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.resp.RequestDecoder;
 import java.util.BitSet;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request of the write executor that is too long for its loop, and its latest attempt in a fork.
  */
 final class LongWrite {
+  /** The most work of an attempt without a permit. It takes a few hundred milliseconds. */
+  private static final long MAX_WORK_BYTES_WITHOUT_PERMIT = 128 << 20;
+
   private static final int MIN_VERSION_COUNT = 256;
 
   final WriteQueue queue;
   final BitSet slots;
   private final Request request;
+  private final Semaphore unlimitedWorkPermits;
 
   /** Is set from the start of an attempt until its result has been used. */
   @Nullable KeyspaceFork fork;
@@ -28,8 +33,11 @@ final class LongWrite {
   /** Written by the worker before it hands the request back. */
   private boolean isAborted;
 
-  LongWrite(WriteQueue queue) {
+  private boolean hasPermit;
+
+  LongWrite(WriteQueue queue, Semaphore unlimitedWorkPermits) {
     this.queue = queue;
+    this.unlimitedWorkPermits = unlimitedWorkPermits;
     request = queue.getFirstRequest();
     slots = request.listSlots();
   }
@@ -55,17 +63,33 @@ final class LongWrite {
     return isAborted;
   }
 
+  /** Returns whether the request had a permit. It must not be on a worker. */
+  boolean releasePermit() {
+    if (hasPermit) {
+      unlimitedWorkPermits.release();
+    }
+    return hasPermit;
+  }
+
+  private boolean mustStop(long workBytes) {
+    if (isCancelled || workBytes <= MAX_WORK_BYTES_WITHOUT_PERMIT) {
+      return isCancelled;
+    }
+    hasPermit = hasPermit || unlimitedWorkPermits.tryAcquire();
+    return !hasPermit || request.isAbandoned();
+  }
+
   /** Executes the request in {@link #fork}. Runs on a worker. */
   void executeAttempt(SessionContext context) {
     isAborted = true;
     var _ =
         context.tryReadSnapshot(snapshot -> {
-          MeteredRows rows = new MeteredRows(snapshot, () -> isCancelled);
+          MeteredRows rows = new MeteredRows(snapshot, this::mustStop);
           try {
             request.execute(requireNonNull(fork).openWriter(rows));
             isAborted = false;
           } catch (WorkLimitException _) {
-            // The request is refused.
+            // The request is refused, or waits for a permit.
           }
         });
   }

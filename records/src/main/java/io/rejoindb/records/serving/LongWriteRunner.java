@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /**
  * Executes the requests that are too long for the executor's loop, each in a {@link KeyspaceFork}
@@ -38,6 +39,10 @@ final class LongWriteRunner {
   private final Map<WriteQueue, LongWrite> admittedWrites = new LinkedHashMap<>();
   private final SequencedSet<WriteQueue> queuesAwaitingAdmission = new LinkedHashSet<>();
   private final Set<WriteQueue> queuesAwaitingLock = new LinkedHashSet<>();
+  private final Set<WriteQueue> queuesAwaitingPermit = new LinkedHashSet<>();
+
+  /** Keeps one fork from requests that may compute for minutes. */
+  private final Semaphore unlimitedWorkPermits = new Semaphore(MAX_ADMITTED_COUNT - 1);
 
   LongWriteRunner(
       SessionContext context, KeyspaceForks forks, ValueStager stager, WriteScheduler scheduler) {
@@ -74,7 +79,7 @@ final class LongWriteRunner {
   /** Resumes {@code queue} once its first request is admitted. */
   void addRequest(WriteQueue queue) {
     if (admittedWrites.size() < MAX_ADMITTED_COUNT || stager.isOwner(queue)) {
-      admittedWrites.put(queue, new LongWrite(queue));
+      admittedWrites.put(queue, new LongWrite(queue, unlimitedWorkPermits));
       scheduler.resumeQueue(queue);
     } else {
       queuesAwaitingAdmission.add(queue);
@@ -113,7 +118,25 @@ final class LongWriteRunner {
         return false;
       }
     }
-    queue.getFirstRequest().refuseExecution(requireNonNullElse(refusal, CONFLICT_ERROR));
+    if (refusal == null && write.isAborted() && tryWaitForPermit(queue)) {
+      return false;
+    }
+    Reply error = write.isAborted() ? WriteResult.OVERLOAD_ERROR : CONFLICT_ERROR;
+    queue.getFirstRequest().refuseExecution(requireNonNullElse(refusal, error));
+    return true;
+  }
+
+  /** The owner of the staged values cannot wait, since all other large values would wait too. */
+  private boolean tryWaitForPermit(WriteQueue queue) {
+    if (queue.getFirstRequest().isAbandoned() || stager.isOwner(queue)) {
+      return false;
+    }
+    removeRequest(queue);
+    if (unlimitedWorkPermits.availablePermits() > 0) {
+      addRequest(queue);
+    } else {
+      queuesAwaitingPermit.add(queue);
+    }
     return true;
   }
 
@@ -132,11 +155,16 @@ final class LongWriteRunner {
     }
     queuesAwaitingAdmission.remove(queue);
     queuesAwaitingLock.remove(queue);
+    queuesAwaitingPermit.remove(queue);
     LongWrite write = admittedWrites.remove(queue);
     if (write != null) {
       endAttempt(write);
+      if (write.releasePermit()) {
+        queuesAwaitingAdmission.addAll(queuesAwaitingPermit);
+        queuesAwaitingPermit.clear();
+      }
     }
-    if (admittedWrites.size() < MAX_ADMITTED_COUNT && !queuesAwaitingAdmission.isEmpty()) {
+    while (admittedWrites.size() < MAX_ADMITTED_COUNT && !queuesAwaitingAdmission.isEmpty()) {
       addRequest(queuesAwaitingAdmission.removeFirst());
     }
   }

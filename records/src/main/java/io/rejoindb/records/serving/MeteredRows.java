@@ -8,7 +8,7 @@ import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.records.store.SnapshotPin;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +22,18 @@ final class MeteredRows implements RowReader {
   private static final int CURSOR_WORK_BYTES = 2048;
 
   private final RowReader rows;
-  private final BooleanSupplier isCancelled;
+  private final LongPredicate mustStop;
   private long workBytes;
   private long maxWorkBytes = NO_LIMIT;
 
   MeteredRows(RowReader rows) {
-    this(rows, () -> false);
+    this(rows, _ -> false);
   }
 
-  /** Once {@code isCancelled} is true, any work exceeds the limit. */
-  MeteredRows(RowReader rows, BooleanSupplier isCancelled) {
+  /** Work also exceeds the limit if {@code mustStop} is true for the new total in bytes. */
+  MeteredRows(RowReader rows, LongPredicate mustStop) {
     this.rows = rows;
-    this.isCancelled = isCancelled;
+    this.mustStop = mustStop;
   }
 
   long getWorkBytes() {
@@ -48,7 +48,7 @@ final class MeteredRows implements RowReader {
 
   @Override
   public void countWork(long byteCount) {
-    if (byteCount > maxWorkBytes - workBytes || isCancelled.getAsBoolean()) {
+    if (byteCount > maxWorkBytes - workBytes || mustStop.test(workBytes + byteCount)) {
       throw new WorkLimitException();
     }
     workBytes += byteCount;

@@ -320,6 +320,11 @@ public final class Request {
     return largeValues;
   }
 
+  /** Returns whether the connection has closed during the flight. Any thread may call it. */
+  boolean isAbandoned() {
+    return abandonedReservation != null;
+  }
+
   boolean isLoopTask() {
     return isLoopTask;
   }
