@@ -19,7 +19,10 @@ public final class MemoryBudget {
   static final int BLOCK_BYTES = 64 << 10;
 
   /** Within the last quarter of the pool, the share is this fraction of the free memory. */
-  private static final int SCARCE_SHARE_DIVISOR = 256;
+  private static final int OPTIONAL_SHARE_DIVISOR = 256;
+
+  /** The same for a connection's oldest work, which would otherwise wait behind far larger work. */
+  private static final int REQUIRED_SHARE_DIVISOR = 32;
 
   private final long limitBytes;
   private final Map<MemoryUse, Overdraft> overdrafts = new EnumMap<>(MemoryUse.class);
@@ -65,7 +68,10 @@ public final class MemoryBudget {
 
   /** Grants {@code account} at least {@code bytes} in total, if that is within its share. */
   synchronized boolean tryGrow(MemoryAccount account, long bytes) {
-    long shareBytes = computeShare(pooledBytes);
+    return tryGrowWithin(account, bytes, computeShare(pooledBytes, OPTIONAL_SHARE_DIVISOR));
+  }
+
+  private boolean tryGrowWithin(MemoryAccount account, long bytes, long shareBytes) {
     if (bytes > shareBytes) {
       return false;
     }
@@ -79,7 +85,7 @@ public final class MemoryBudget {
   }
 
   synchronized boolean growOrWait(MemoryAccount account, long bytes, Runnable onAvailable) {
-    if (tryGrow(account, bytes)) {
+    if (tryGrowWithin(account, bytes, computeShare(pooledBytes, REQUIRED_SHARE_DIVISOR))) {
       return true;
     }
     Overdraft overdraft = getOverdraft(account.use);
@@ -104,7 +110,7 @@ public final class MemoryBudget {
     if (wasOverdrawn) {
       passOverdraft(account);
     }
-    if (minWaitingBytes <= computeShare(pooledBytes)) {
+    if (minWaitingBytes <= computeShare(pooledBytes, REQUIRED_SHARE_DIVISOR)) {
       notifyWaitersThatFit();
     }
   }
@@ -118,9 +124,9 @@ public final class MemoryBudget {
     return Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES;
   }
 
-  private long computeShare(long usedBytes) {
+  private long computeShare(long usedBytes, int divisor) {
     long freeBytes = limitBytes - usedBytes;
-    return Math.max(freeBytes - limitBytes / 4, freeBytes / SCARCE_SHARE_DIVISOR);
+    return Math.max(freeBytes - limitBytes / 4, freeBytes / divisor);
   }
 
   private void setGrant(MemoryAccount account, long newGrantedBytes, long newPooledBytes) {
@@ -148,7 +154,7 @@ public final class MemoryBudget {
     minWaitingBytes = Long.MAX_VALUE;
     for (Overdraft overdraft : overdrafts.values()) {
       for (Waiter waiter : overdraft.waiters.values()) {
-        if (waiter.bytes <= computeShare(promisedBytes)) {
+        if (waiter.bytes <= computeShare(promisedBytes, REQUIRED_SHARE_DIVISOR)) {
           promisedBytes += waiter.bytes;
           waiter.onAvailable.run();
         } else {

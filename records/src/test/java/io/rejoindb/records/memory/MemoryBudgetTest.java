@@ -28,6 +28,15 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void mediumRequestDoesNotWaitBehindLargeOnes() {
+    for (int index = 0; index < 2_000; index++) {
+      var _ = createReservation(MemoryUse.REQUESTS).resizeOrWait(2 << 20, () -> {});
+    }
+
+    assertThat(createReservation(MemoryUse.REQUESTS).resizeOrWait(100_000, () -> {})).isTrue();
+  }
+
+  @Test
   void optionalReservationsStayWithinTheLimitAndSpareTheAllowance() {
     for (int index = 0; index < 5_000; index++) {
       growToShare(createReservation(MemoryUse.OUTPUT));
