@@ -10,6 +10,7 @@ import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.records.serving.ForwardedRequest;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.WatchSet;
+import io.rejoindb.records.serving.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -255,6 +256,19 @@ class ForwardingTest extends ForwardingFixture {
     assertThat(awaitReplies(client)).containsExactly("NOTAPPLIED", "NOTAPPLIED");
     assertThat(awaitReplies(client.send("SET c 1"))).hasSize(3).endsWith("NOTAPPLIED");
     assertThat(successor.log).isEmpty();
+  }
+
+  @Test
+  void overloadAtTheSuccessorStopsTheWritesInTransit() {
+    successor.heldPools.add(Workers.Pool.SHORT_READS);
+    Client client = handOver().send("SET a 1", "SET b 1");
+    receiver.onRequest(sentRequests.remove());
+    successor.runUntilIdle();
+    successor.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+    successor.releaseAll();
+
+    assertThat(awaitReplies(client)).containsExactly("NOTAPPLIED", "NOTAPPLIED");
+    assertThat(successor.call("EXISTS b")).isEqualTo("0");
   }
 
   @Test
