@@ -16,11 +16,6 @@ public record Latencies(
   /** A request and its reply each wait for Linux's minimum retransmission timeout if lost. */
   private static final long NANOS_PER_LOSS = Duration.ofMillis(2 * 200).toNanos();
 
-  /**
-   * A request passes through the leader's core on arrival, and again when a quorum has answered.
-   */
-  private static final int SCHEDULING_FACTOR = 2;
-
   /** No request waits for the leader's sync. It only stands for the disk that cache misses read. */
   private static final int SYNC_DIVISOR = 4;
 
@@ -28,18 +23,18 @@ public record Latencies(
     return (long) (lossRate * NANOS_PER_LOSS);
   }
 
-  /** Returns the latency that this member would add to a request as the leader. */
+  /**
+   * Returns the latency that this member would add to a request as the leader. A request waits for
+   * the core twice, and the round trip includes one of those waits.
+   */
   public long estimateLeaderLatency() {
-    return syncNanos / SYNC_DIVISOR
-        + roundTripNanos
-        + retransmissionNanos
-        + SCHEDULING_FACTOR * schedulingNanos;
+    return syncNanos / SYNC_DIVISOR + roundTripNanos + retransmissionNanos + schedulingNanos;
   }
 
   /** Describes the largest part of {@link #estimateLeaderLatency}. */
   public String describeLargestPart() {
     long networkNanos = Math.max(roundTripNanos, retransmissionNanos);
-    if (SCHEDULING_FACTOR * schedulingNanos >= Math.max(networkNanos, syncNanos / SYNC_DIVISOR)) {
+    if (schedulingNanos >= Math.max(networkNanos, syncNanos / SYNC_DIVISOR)) {
       return "it waits " + formatMillis(schedulingNanos) + " for a CPU";
     }
     if (syncNanos / SYNC_DIVISOR >= networkNanos) {

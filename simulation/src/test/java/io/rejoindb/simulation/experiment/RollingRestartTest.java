@@ -79,6 +79,21 @@ class RollingRestartTest {
     assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
   }
 
+  @Test
+  void firstRestartedFollowerStaysTheStandby() {
+    addGroup(0);
+    runGroups(60 * SECOND);
+    List<Placement> followers =
+        placements.stream().filter(placement -> !placement.isLeader()).toList();
+
+    for (Placement follower : followers) {
+      restartMember(follower, 20 * SECOND);
+
+      assertThat(follower.getProcess().getCore().getStandby().name().value())
+          .isEqualTo(followers.getFirst().name());
+    }
+  }
+
   private void restartMember(Placement placement, long pause) {
     placement.getProcess().stop(100 * MILLISECOND);
     runGroups(200 * MILLISECOND);
