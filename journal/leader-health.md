@@ -50,3 +50,54 @@ The first version failed `WAKE_THREE_ZOMBIES` with a stale read. Followers that 
 by clones, and a pause that short starts no stall barrier. The shorter timeout now permits only an election.
 
 A pause of 120 to 300 ms used to be tolerated, and now costs one election, after which the timeout is raised for an hour.
+
+## Fewer pings
+
+A ping every 75 ms raised the CPU time of an idle follower's start from 1.5 to 2.2 s.
+
+| Option | Verdict |
+| --- | --- |
+| Timestamps on the announcements | No extra message, but one round in 900 ms leaves no slack within 5 s. Not built. |
+| Frequent pings only to the leader | Its median would move first when all become slow. Not built. |
+| **Every 300 ms, and every 75 ms after an outlier** | Chosen |
+
+| Simulated fault at the leader; seconds to a new one, 12 seeds | Before | Sparse | And the standby pings the leader at every probe |
+| --- | --- | --- | --- |
+| Delay, loss, slow syncs or a CPU quota | 2.8 to 3.3 | 2.6 to 3.3 (9 seeds) | 2.6 to 3.4 |
+| A quota that the leader's clock hides | 3.6 to 6.6 | 3.8 to 10.0 (9 seeds) | 3.6 to 5.8 |
+
+In the slow runs, three quick round trips in five had reset the standby's delay. A recovery of under 0.9 s now only pauses it: 3.6 to 5.0 s in 30 seeds.
+
+`benchmarks/group-cost.py`, three builds side by side on a busy 32-vCPU VM. "After" also has 20 minutes of unrelated commits.
+
+| CPU seconds in a follower's first 20 s | 0.1.0 | Before | After |
+| --- | --- | --- | --- |
+| Idle, four starts | 3.10 to 3.24 | 2.22 to 2.34 | 2.01 to 2.14 |
+| Of that, the core thread | 0.48 | 0.88 | 0.72 |
+| Loaded, the first member to restart, once | 9.3 | 11.7 | 12.6 |
+| Loaded, the second, once | 8.6 | 6.8 | 6.9 |
+
+We expected three quarters of the core thread's increase back, and got two fifths. The rest was not profiled. A busy machine has many outliers,
+and `LossMeter` links a downcall of its own. A loaded group's steady use hardly changed (1.56 and 1.54 cores).
+
+The guess that every restarted member becomes the standby was wrong: the first does, and stays it. Only if the previous start
+was hardly longer ago than the restarts are apart does each of them count as a new roll.
+
+## On separate machines
+
+A roll and a steady run of 18 groups replaced four leaders as degraded, for round trips of 4 to 7 ms. That looked like flapping, but three had
+left machines with a probe p99 of 27 to 30 ms, about twice the median. The margin therefore stayed.
+
+| Observed | Change |
+| --- | --- |
+| The fourth had led for 3.5 s, on an ordinary machine. Its group was the second worst. | Twice the threshold in a leader's first 10 s |
+| In another roll, the five slowest handovers went to the noisiest machines. | The standby avoids members that are often slower than the others. |
+| On one machine, a hot leader was replaced because it waited 4 ms for a CPU. | That wait counts once, since the round trip includes it too. |
+
+The thresholds for slow members come from the probe's ratios, not from recorded estimates. None of the three was measured by itself. Balancing
+still moves to a slow member, since a second leader on a machine cost about as much. The 120 ms timeout caused no election in two steady runs, and stayed.
+
+## Found in review
+
+Only an append marked the volume's format. A leader that applied the activating entry first, flushed and crashed left a volume that 0.1.0 would not
+refuse by its identity. Applying now marks it too.
