@@ -9,18 +9,12 @@ final class UnexpectedReplyException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final boolean isOverloadRefusal;
-  private final boolean isNotApplied;
 
   UnexpectedReplyException(String expected, String actual) {
     super("expected " + expected + ", but got " + actual);
-    isNotApplied = actual.startsWith("-NOTAPPLIED ");
     isOverloadRefusal =
         actual.startsWith("-")
             && OverloadErrors.isOverload(new Reply.SimpleError(actual.substring(1)));
-  }
-
-  boolean isNotApplied() {
-    return isNotApplied;
   }
 
   boolean isOverloadRefusal() {
