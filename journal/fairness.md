@@ -55,7 +55,7 @@ run kept no log. Since 2141fdc, a leader had become replaceable after 120 ms of 
 
 Still open:
 
-- A request reserves its declared size. Beside 2,000 connections that each declared 8 MB and then paused, a `SET` of 100 KB waited 8.7 s.
+- A long transaction whose keys expire during each of its four attempts is refused.
 - Eight `MSET`s of 65,000 keys delay small requests by 200 to 300 ms.
 
 ## Transactions on all slots
@@ -75,3 +75,19 @@ Three transactions that computed for minutes occupied all forks, also after thei
 is not enough: an orderly close looks like the half-close of a client that still reads, and a client that stays does the same harm.
 So only two forks may exceed 128 MiB of work, and those stop once their connection is reset or closed by the server.
 Suspending a fork instead would keep its memory, which the limit of three is there to bound.
+
+## Paused large requests
+
+With a heap of 256 MiB, 2,000 connections each declared a value of 8 MiB and paused. A quarter of the pool stayed free, but 1/256
+of that is 64 KiB, so a `SET` of 100 KB waited for the overdraft: 9.0 s. With 1/32 for a connection's oldest request it took 12 ms
+(busy VM, one run each). A request above that share still waits until the paused connections are closed.
+
+The first guess was to reserve received bytes instead of declared ones. It was not built: clients that do send their megabytes
+would then fill the last quarter, and make far smaller requests wait. The first reproduction failed, because values of
+8,000,000 bytes happened to leave 2 MB of the first three quarters.
+
+## The leader change under seed 1
+
+It recurred in the first run on the busy VM, as a handover: "the leader is degraded: it waits 4 ms for a CPU". The longest GC pause
+was 95 ms, under the standby's 120 ms. The health model counted that wait twice, and again in the round trip; its weight is now 1.
+Three runs since had no leader change, and a p99 of 52 to 62 ms. The VM was less busy by then, so they do not prove the fix.
