@@ -13,14 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads rows from the disk for queues whose first request has missed the cache.
  *
- * <p>Workers find the rows by a dry run of the queue's next requests, so one fetch usually serves
- * many requests and all their dependent reads. A fetched row stays correct for as long as the
- * overlay has every change since the fetch began.
+ * <p>Workers look up the first keys of the queue's next requests or, if another row missed, find
+ * all their rows by a dry run. One fetch thus serves many requests. A fetched row stays correct for
+ * as long as the overlay has every change since the fetch began.
  */
 final class RowFetcher {
   /** With the limits below, this bounds the memory of fetched rows. */
@@ -48,8 +50,9 @@ final class RowFetcher {
     final FetchedRows rows = new FetchedRows();
     final long appliedEntryCount;
     int runningTaskCount;
+    boolean hasDryRuns;
 
-    /** The queue's {@link WriteQueue#executedCount} after the last request of the dry run. */
+    /** The queue's {@link WriteQueue#executedCount} after the last request that it covers. */
     long endExecutedCount;
 
     Fetch(long appliedEntryCount) {
@@ -85,7 +88,9 @@ final class RowFetcher {
    * not see unapplied changes and may take another path, so {@code missedRead} is made in any case.
    */
   void fetchRows(WriteQueue queue, MissedRead missedRead) {
-    if (queue.missCount > 1 && findRows(queue) != null) {
+    if (queue.missCount > 1
+        && findRows(queue) != null
+        && requireNonNull(fetches.get(queue)).hasDryRuns) {
       startTask(
           queue, requireNonNull(fetches.get(queue)), FIRST_TASK_WORK_BYTES, missedRead::repeatRead);
     } else {
@@ -121,35 +126,55 @@ final class RowFetcher {
   }
 
   private void startFetch(WriteQueue queue, MissedRead missedRead) {
-    Fetch fetch = new Fetch(window.getAppliedCount());
-    fetch.endExecutedCount = queue.executedCount;
-    // While requests miss at their first key, one whose first key is cached is unlikely to miss.
-    boolean skipsCachedKeys =
+    // While requests miss at their first key, looking those keys up is enough, and much cheaper.
+    boolean isFirstKeyMiss =
         missedRead instanceof MissedRead.Lookup(RowKey key)
             && key.equals(queue.getFirstRequest().findFirstRecordKey());
-    List<Consumer<KeyspaceWriter>> dryRuns = new ArrayList<>();
-    for (Request request : queue.listFirstRequests(MAX_LOOKAHEAD_COUNT)) {
-      if (dryRuns.size() == MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK) {
-        break;
-      }
-      if (dryRuns.isEmpty() || !skipsCachedKeys || !isFirstKeyCached(request)) {
-        dryRuns.add(request.createDryRun());
-      }
-      fetch.endExecutedCount++;
-    }
+    List<Request> requests =
+        queue.listFirstRequests(
+            isFirstKeyMiss ? MAX_LOOKAHEAD_COUNT : MAX_TASKS_PER_FETCH * REQUESTS_PER_TASK);
+    Fetch fetch = new Fetch(window.getAppliedCount());
+    fetch.endExecutedCount = queue.executedCount + requests.size();
+    fetch.hasDryRuns = !isFirstKeyMiss;
     fetches.put(queue, fetch);
     fetchCount++;
+    List<Consumer<RowReader>> tasks =
+        isFirstKeyMiss ? createLookupTasks(requests) : createDryRunTasks(requests);
     Consumer<RowReader> firstRead = missedRead::repeatRead;
-    startTask(queue, fetch, FIRST_TASK_WORK_BYTES, firstRead.andThen(createReads(dryRuns, 0)));
-    for (int start = REQUESTS_PER_TASK; start < dryRuns.size(); start += REQUESTS_PER_TASK) {
-      startTask(queue, fetch, LATER_TASK_WORK_BYTES, createReads(dryRuns, start));
-    }
+    startTask(
+        queue,
+        fetch,
+        FIRST_TASK_WORK_BYTES,
+        tasks.isEmpty() ? firstRead : firstRead.andThen(tasks.getFirst()));
+    tasks.stream().skip(1).forEach(task -> startTask(queue, fetch, LATER_TASK_WORK_BYTES, task));
   }
 
-  private boolean isFirstKeyCached(Request request) {
-    RowKey key = request.findFirstRecordKey();
+  private List<Consumer<RowReader>> createLookupTasks(List<Request> requests) {
+    List<RowKey> keys = new ArrayList<>();
+    for (Request request : requests.subList(1, requests.size())) {
+      RowKey key = request.findFirstRecordKey();
+      if (key != null && !isCached(key)) {
+        keys.add(key);
+      }
+    }
+    int keysPerTask = Math.max(REQUESTS_PER_TASK, Math.ceilDiv(keys.size(), MAX_TASKS_PER_FETCH));
+    return keys.stream()
+        .gather(Gatherers.windowFixed(keysPerTask))
+        .<Consumer<RowReader>>map(part -> rows -> part.forEach(rows::getValue))
+        .toList();
+  }
+
+  private List<Consumer<RowReader>> createDryRunTasks(List<Request> requests) {
+    List<Consumer<KeyspaceWriter>> dryRuns = requests.stream().map(Request::createDryRun).toList();
+    return IntStream.iterate(0, start -> start < dryRuns.size(), start -> start + REQUESTS_PER_TASK)
+        .mapToObj(start -> createReads(dryRuns, start))
+        .toList();
+  }
+
+  private boolean isCached(RowKey key) {
     try {
-      return key != null && context.store().getCachedRows().getValue(key) != null;
+      var _ = context.store().getCachedRows().getValue(key);
+      return true;
     } catch (CacheMissException _) {
       return false;
     }
