@@ -85,4 +85,35 @@ an overloaded system needs more than 15 s to drain and read back, so the default
   had a write of 7 s. A deployment would give it larger machines, or use majority reads, which are not linearizable.
 - **The machines' own p99 is 13 to 15 ms** beside RejoinDB, and a window without a leader change has a slowest write of 17 to 20 ms. No handover can score below that.
 - One clock drifted by 6.5 ms per run, to 95 ms. Offsets are measured once per run, so a stall can be wrong by about 5 ms.
-- Steady runs, SIGKILL, the random order, `orders` and TLS were not measured on the slice.
+
+## With the standby, forwarding and health checks
+
+Other VMs of the same kind and number, with the same schedule. etcd did not run on them.
+
+| Run | Write p50, p99 | Worst group's p99 | Read p99 | Stall | Slowest write at a leader change: median, worst | Elsewhere: median | Changes per group | Most leaders on a machine | Probe p99: median, worst machine | Failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-ba8292e (invalid) | 8.8; 26 | 45 | 25 | 85 | 57; 386 | 21 | 1.3 | 2 | 17; 30 | 0 | 0 |
+| 02-ba8292e+steady | 6.4; 16 | 23 | 15 | 64 | 73; 125 | 17 | 0.11 | 1 | 12; 28 | 0 | 0 |
+| 03-bbaa5cf | 7.4; 24 | 35 | 23 | 106 | 47; 139 | 18 | 1.2 | 2 | 15; 31 | 0 | 0 |
+| 04-bbaa5cf+kill | 7; 21 | 33 | 20 | 180 | 100; 183 | 17 | 1.3 | 1 | 14; 21 | 0 | 0 |
+| 05-c4fbff9 | 7.3; 32 | 49 | 27 | 103 | 131; 608 | 22 | 2.6 | 2 | 15; 20 | 0 | 0 |
+| 06-bbaa5cf+steady | 5.8; 14 | 18 | 14 | 95 | -; - | 16 | 0.06 | 1 | 12; 17 | 0 | 0 |
+| 07-c4fbff9+kill | 7; 30 | 46 | 25 | 284 | 151; 698 | 23 | 3.2 | 2 | 13; 20 | 0 | 0 |
+| 08-bbaa5cf | 7.1; 23 | 29 | 22 | 118 | 45; 158 | 22 | 1.3 | 1 | 15; 27 | 0 | 0 |
+
+In run 1, two generators waited for requests that the Java client never completed. That did not recur after e410bf8, which stops it from using closed standby connections.
+
+| | c4fbff9 | bbaa5cf | Target |
+| --- | --- | --- | --- |
+| Slowest write at a handover after SIGTERM: median; worst | 163; 319 | 46; 139, and 46; 158 | 25; 100 |
+| The same after SIGKILL | 177; 698 | 100; 183 | A median of 80 |
+| Worst group's write p99 in a roll, as a multiple of the steady run's | Not run | 1.9 and 1.6 | 1.15 |
+| Leader changes per group in a roll | 2.6 and 3.2 | 1.2 to 1.3 | 1.4 |
+| Cores, MiB and sockets per replica, just after a roll | 0.20, 88, 62 | 0.21, 101, 112 | |
+
+- The five slowest handovers of run 3 went to machines whose probe had a p99 of 19 to 31 ms, against 15 ms on the median one. The slowest two also came within 3 s of a neighbor's start.
+- After a SIGKILL, the election started 49 ms later in the median, and had a winner at 62 ms. The first part was not traced.
+- In each roll by SIGTERM, two or three leaders were replaced as degraded, with round trips of 4 to 7 ms. The two steady runs had one such change between them.
+- Balancing is suspended for 60 s after a roll, which is longer than a run watches. Run 8 watched for 95 s, with `--read-back 80`: one more move left at most one leader on each machine.
+
+The random order, `orders` and TLS have run only on loopback. The slice has no option for a large data set, or for stock clients.

@@ -24,6 +24,7 @@ WRITES_PER_SECOND_PER_GROUP = 150
 READS_PER_SECOND_PER_GROUP = 625
 KEYS_PER_GROUP = 3000
 CLEAN_UP_SECONDS = 3
+MAX_CLOCK_SKEW_SECONDS = 1
 MAX_USAGE_SECONDS = 10
 
 
@@ -124,6 +125,8 @@ class HostRun:
             stop_time = schedule.wait_for_step(self.end_time + options.read_back)
             with self.record_errors():
                 self.collect_logs()
+            # Otherwise a host whose clock is behind would count the elections that the clean-up causes.
+            schedule.wait_for_step(stop_time + MAX_CLOCK_SKEW_SECONDS)
         finally:
             run_for_each(machine.list_names(), lambda name: machine.stop_process(name, signal.SIGKILL))
             shutil.rmtree(machine.volume_directory)
