@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stops the leader of one group under 775 requests/s from 120 clients, and prints the latencies of the 2 s around that.
+"""Stops the leader of one group under 775 requests/s, and prints the latencies of the 2 s around that.
 
 The steps are java, jedis and lettuce. The last two need:
   ./mvnw -q -Dquick -pl acceptance -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
@@ -15,7 +15,8 @@ from pathlib import Path
 
 group_cost = importlib.import_module("group-cost")
 
-CLIENT_COUNT = 120
+JAVA_CLIENT_COUNT = 120
+STOCK_CLIENT_COUNT = 30
 WINDOW_SECONDS = 2
 STOP_DELAY_SECONDS = 0.5
 REPORT_FIELDS = ("write_p99_ms", "write_max_ms", "read_p99_ms", "read_max_ms")
@@ -25,13 +26,13 @@ ACCEPTANCE_TARGET = Path(__file__).resolve().parent.parent / "acceptance/target"
 def start_java_clients(group, start_time):
     timestamp = datetime.fromtimestamp(start_time, timezone.utc)
     return group.start_load(WINDOW_SECONDS, f"--start-at={timestamp:%Y-%m-%dT%H:%M:%S.%fZ}",
-                            f"--clients={CLIENT_COUNT}")
+                            f"--clients={JAVA_CLIENT_COUNT}")
 
 
 def start_stock_clients(library, group, start_time):
     class_path = f"{ACCEPTANCE_TARGET}/test-classes:{(ACCEPTANCE_TARGET / 'classpath').read_text()}"
     java_path = Path(f"/proc/{group.members[0].process.pid}/exe").resolve()
-    numbers = (CLIENT_COUNT, group.options.base_port, 1000 * start_time, 1000 * (start_time + WINDOW_SECONDS))
+    numbers = (STOCK_CLIENT_COUNT, group.options.base_port, 1000 * start_time, 1000 * (start_time + WINDOW_SECONDS))
     return subprocess.Popen(
         ["taskset", "--cpu-list", group.options.generator_cpus, java_path, group_cost.GENERATOR_JAVA_OPTIONS,
          "-cp", class_path, "io.rejoindb.acceptance.clients.StockClientBenchmark", library,

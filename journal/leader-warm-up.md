@@ -1,5 +1,7 @@
 # Warming up a leader before it leads
 
+This design was replaced by the [warm standby](warm-standby.md).
+
 All figures are from a 32-vCPU VM that other jobs shared. Unless stated, each is one run of
 `bench --scenario rolling-restart --warm-up 5s --duration 1s` (five restarts) with volumes on tmpfs.
 The load average is beside each, because it moved results as much as some of the changes did.
