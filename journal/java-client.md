@@ -58,3 +58,32 @@ with the same 1 KiB: closed loop, 1,024 calls in flight per thread, loopback, Pa
 
 That was the first version, so nothing was tuned. It encodes straight into one buffer per event-loop pass,
 hands calls to the I/O thread in batches, and allocates no future unless asked.
+
+## Netty 4.1
+
+Spring Boot 3 replaces every Netty artifact with 4.1, and the client did not load. Shading was rejected, because `tls(SslContext)`
+takes a Netty type. The client now uses only what both versions have, and its tests run on both. Reading the imports found one
+of three incompatibilities. The second test run found the others: a conditional expression whose type was a superclass that only 4.2
+has, and a renamed `ChannelOption`. The last one made calls hang, because an exception while connecting was dropped.
+
+## Host names
+
+One name whose lookups hung took all four lookup threads, and the JVM's cache hid new addresses for 30 s.
+
+| Option | Result |
+| --- | --- |
+| Set `networkaddress.cache.ttl` | Rejected: it is global, and read once. |
+| Netty's DNS resolver | Not built: another dependency, which bypasses the system's resolver configuration. |
+| One lookup per name, the last address meanwhile, and another letter case for each lookup (chosen) | The client follows its group within about 0.1 s. |
+
+The assumption that every resolver ignores case was wrong: the one behind `jdk.net.hosts.file` does not. A failed lookup is
+therefore repeated with the plain name.
+
+## The standby
+
+The client asks for the standby with each watermark refresh, and keeps idle connections to it. By calculation, those refreshes were
+about a third of a nearly idle client's packets, so they now travel behind a call where one is due. Neither change was measured by itself;
+[slice.md](slice.md) has them together with the server's.
+
+The first version kept a closed standby connection, and queued calls on it once that member led again. They never timed out,
+because only open connections are visited. The unit tests never restarted the standby; the upgrade test and the slice's first roll found it.
