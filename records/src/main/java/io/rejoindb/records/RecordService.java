@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.records.serving.ShadowService;
@@ -20,11 +21,13 @@ import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowView;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +170,31 @@ public final class RecordService {
     GroupSettings settings = requireNonNull(layoutValidator).getEffectiveSettings();
     requests.requestGroupState(
         new GroupState(format, settings.withTokenWindowMillis(tokenWindowMillis)));
+  }
+
+  /**
+   * Returns the usage of the applied state, or nothing if it cannot be read in a second. Never
+   * blocks.
+   */
+  public CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
+    RocksStateStore current = store;
+    if (current == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return CompletableFuture.supplyAsync(
+            () -> readUsage(current.tryOpenResidentRows()), Runnable::run)
+        .exceptionallyAsync(
+            _ -> readUsage(current.tryOpenSnapshot()),
+            task -> workers.executeTask(Workers.Pool.SHORT_READS, task))
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private Optional<KeyspaceUsage> readUsage(@Nullable RowView view) {
+    try (view) {
+      return Optional.ofNullable(view)
+          .map(rows -> KeyspaceUsage.readUsage(rows, options.tokenPolicy()));
+    }
   }
 
   /** Returns the digest at a marker. The first call starts to compute it, so poll. Never blocks. */

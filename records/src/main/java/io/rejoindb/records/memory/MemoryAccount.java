@@ -76,4 +76,8 @@ public final class MemoryAccount {
   private long computeExcess(long additionalBytes) {
     return Math.max(0, usedBytes + additionalBytes - use.getAllowanceBytes());
   }
+
+  public synchronized long getReservedBytes() {
+    return usedBytes;
+  }
 }

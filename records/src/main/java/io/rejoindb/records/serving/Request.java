@@ -198,6 +198,13 @@ public final class Request {
     return commands;
   }
 
+  /** Returns the name and arguments of the command, or of each command of a transaction. */
+  public List<byte[][]> listArguments() {
+    return arguments.length > 0
+        ? List.<byte[][]>of(arguments)
+        : queuedRequests.stream().map(queued -> queued.arguments).toList();
+  }
+
   public boolean isDone() {
     return outcome != null;
   }

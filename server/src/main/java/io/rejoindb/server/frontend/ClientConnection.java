@@ -68,8 +68,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client.sequence, reader, this::advance);
     writer =
-        new ReplyWriter(
-            channel, context.requests(), output, pipelineRefusal::withholdReply, this::advance);
+        new ReplyWriter(channel, client, output, pipelineRefusal::withholdReply, this::advance);
     stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
     router = createRouter();
@@ -78,6 +77,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void handlerAdded(ChannelHandlerContext handlerContext) {
     loop.addConnection(this);
+    context.diagnostics().clientsById.put(client.id, client);
     channel.closeFuture().addListener(_ -> releaseResources());
     if (client.role == null) {
       long timeoutNanos = context.options().authenticationTimeout().toNanos();
@@ -413,6 +413,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void releaseResources() {
     isClosed = true;
+    context.diagnostics().clientsById.remove(client.id);
     if (!isMoving) {
       router.close();
       loop.removeConnection(this);

@@ -6,7 +6,10 @@ import io.rejoindb.records.serving.SessionCheck;
 import io.rejoindb.resp.RespVersion;
 import org.jspecify.annotations.Nullable;
 
-/** What a connection's commands have set. Confined to the connection's event loop. */
+/**
+ * What a connection's commands have set. Only the connection's event loop writes it. {@code CLIENT
+ * LIST} reads single fields without synchronization, and may see earlier values.
+ */
 final class ClientState {
   final long id;
   final FrontendContext context;
@@ -31,10 +34,18 @@ final class ClientState {
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
 
+  final long creationNanos;
+  long lastCommandNanos;
+  int lastCommandIndex = CommandStatistics.UNKNOWN_INDEX;
+  long commandCount;
+
   ClientState(long id, FrontendContext context, String remoteAddress) {
     this.id = id;
     this.context = context;
-    this.remoteAddress = remoteAddress;
+    // InetSocketAddress.toString() starts with an optional host name and a slash.
+    this.remoteAddress = remoteAddress.substring(remoteAddress.indexOf('/') + 1);
+    creationNanos = context.loops().getCoreLoop().getNanos();
+    lastCommandNanos = creationNanos;
     memory = ConnectionMemory.open(context.memoryBudget());
     sequence = new RequestSequence(memory.replies());
     transaction = new Transaction(memory.requests());
@@ -50,5 +61,11 @@ final class ClientState {
     name = "";
     followsStandby = false;
     sessionCheck.resetCheck(null, null);
+  }
+
+  void recordCommand(int commandIndex, long nowNanos) {
+    lastCommandIndex = commandIndex;
+    lastCommandNanos = nowNanos;
+    commandCount++;
   }
 }

@@ -1,7 +1,5 @@
 package io.rejoindb.server.frontend;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
@@ -30,6 +28,7 @@ final class CommandInterpreter {
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
   private @Nullable Command lastCommand;
+  private int lastCommandIndex;
 
   CommandInterpreter(ClientState client) {
     this.client = client;
@@ -42,18 +41,24 @@ final class CommandInterpreter {
         Arrays.equals(arguments[0], lastName) ? lastCommand : CommandTable.find(arguments[0]);
     if (command != null && command.isSupported()) {
       lastName = arguments[0];
-      lastCommand = command;
-      return interpretDataCommand(command, arguments);
+      if (!command.equals(lastCommand)) {
+        lastCommand = command;
+        lastCommandIndex = CommandStatistics.getCommandIndex(command.getName());
+      }
+      return interpretDataCommand(command, arguments).setCommandIndex(lastCommandIndex);
     }
     LocalArguments words = new LocalArguments(arguments);
     LocalCommand localCommand = LocalCommandTable.find(words);
     if (localCommand != null) {
-      return interpretLocalCommand(localCommand, words);
+      return interpretLocalCommand(localCommand, words)
+          .setCommandIndex(CommandStatistics.getCommandIndex(localCommand.name()));
     }
     if (command != null) {
       return interpretDataCommand(command, arguments);
     }
-    return words.getKeyword(0).equals(WATCH) ? interpretWatch(arguments) : rejectUnknown(words);
+    return words.getKeyword(0).equals(WATCH)
+        ? interpretWatch(arguments).setCommandIndex(CommandStatistics.getCommandIndex(WATCH))
+        : rejectUnknown(words);
   }
 
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
@@ -110,7 +115,7 @@ final class CommandInterpreter {
               () ->
                   command.name().equals("unwatch")
                       ? Reply.OK
-                      : requireNonNull(command.handler().execute(client, words).findReply()),
+                      : command.handler().executeInTransaction(client, words),
               Request.computeSize(words.values()));
     };
   }
@@ -163,9 +168,7 @@ final class CommandInterpreter {
     }
     return role.includes(command.getRequiredRole())
         ? null
-        : Reply.error(
-            "NOPERM User %s has no permissions to run the '%s' command"
-                .formatted(role.getUserName(), command.getName()));
+        : Errors.createNoPermission(role, command.getName());
   }
 
   private @Nullable Reply findRoutingError(int slot) {

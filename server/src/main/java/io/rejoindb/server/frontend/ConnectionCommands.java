@@ -1,7 +1,6 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.resp.Reply;
-import io.rejoindb.resp.RespVersion;
 import io.rejoindb.server.frontend.LocalCommand.Kind;
 import java.util.List;
 import java.util.OptionalLong;
@@ -33,7 +32,6 @@ final class ConnectionCommands {
             "discard", 1, Kind.TRANSACTION_CONTROL, (client, _) -> executeDiscard(client)),
         LocalCommand.create("unwatch", 1, (client, _) -> executeUnwatch(client)),
         LocalCommand.create("client|id", 2, (client, _) -> Reply.integer(client.id)),
-        LocalCommand.create("client|info", 2, (client, _) -> describeClient(client)),
         LocalCommand.create(
             "client|getname",
             2,
@@ -117,19 +115,6 @@ final class ConnectionCommands {
       }
     }
     return Reply.OK;
-  }
-
-  private static Reply describeClient(ClientState client) {
-    return Reply.verbatim(
-        "id=%d addr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n"
-            .formatted(
-                client.id,
-                client.remoteAddress,
-                client.name,
-                client.role == null ? "" : client.role.getUserName(),
-                client.version == RespVersion.RESP2 ? 2 : 3,
-                client.libraryName,
-                client.libraryVersion));
   }
 
   private static Reply createAttributeError(String subject) {

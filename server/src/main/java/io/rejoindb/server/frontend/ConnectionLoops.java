@@ -132,6 +132,12 @@ final class ConnectionLoops {
     allLoops.forEach(loop -> loop.executeForEach(action));
   }
 
+  List<CommandStatistics> listCommandStatistics() {
+    return allLoops.stream()
+        .map(loop -> loop.getMetrics().getRecorder().getCommandStatistics())
+        .toList();
+  }
+
   FrontendMetrics sumMetrics() {
     FrontendMetrics total = new FrontendMetrics();
     allLoops.forEach(loop -> total.addAll(loop.getMetrics()));

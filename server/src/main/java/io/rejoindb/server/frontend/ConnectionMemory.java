@@ -23,6 +23,13 @@ record ConnectionMemory(
         budget.openAccount(MemoryUse.OUTPUT));
   }
 
+  long sumBytes() {
+    return FIXED_BYTES
+        + Stream.of(input, requests, replies, output)
+            .mapToLong(MemoryAccount::getReservedBytes)
+            .sum();
+  }
+
   boolean exceedsAllowance() {
     return Stream.of(input, requests, replies, output).anyMatch(MemoryAccount::exceedsAllowance);
   }

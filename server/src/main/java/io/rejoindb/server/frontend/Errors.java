@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.resp.Reply;
 import java.util.Locale;
@@ -20,6 +21,12 @@ final class Errors {
   /** Clients split at the last colon, so an IPv6 host has no brackets. */
   static Reply createMoved(int slot, Address address) {
     return Reply.error("MOVED " + slot + " " + address.host() + ":" + address.port());
+  }
+
+  static Reply createNoPermission(AccessRole role, String commandName) {
+    return Reply.error(
+        "NOPERM User %s has no permissions to run the '%s' command"
+            .formatted(role.getUserName(), commandName));
   }
 
   static Reply createWrongArity(String commandName) {

@@ -43,6 +43,7 @@ final class Exchange implements RequestRouter.Exchange {
   private long localReplyBytes;
   private boolean isRefusal;
   private long sequenceNumber;
+  private int commandIndex = CommandStatistics.UNKNOWN_INDEX;
 
   private Exchange(
       @Nullable Request request,
@@ -92,6 +93,7 @@ final class Exchange implements RequestRouter.Exchange {
   void admit(ClientState client, long nowNanos, Reservation commandReservation) {
     version = client.version;
     arrivalNanos = nowNanos;
+    client.recordCommand(commandIndex, nowNanos);
     reservation = commandReservation;
     if (request != null) {
       sequenceNumber = client.sequence.addRequest(request);
@@ -154,6 +156,16 @@ final class Exchange implements RequestRouter.Exchange {
   @Override
   public RespVersion getVersion() {
     return version;
+  }
+
+  /** Sets the command's index in {@link CommandStatistics}, and returns this exchange. */
+  Exchange setCommandIndex(int index) {
+    commandIndex = index;
+    return this;
+  }
+
+  int getCommandIndex() {
+    return commandIndex;
   }
 
   long getArrivalNanos() {

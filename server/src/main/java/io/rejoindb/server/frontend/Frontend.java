@@ -82,6 +82,7 @@ public final class Frontend {
             new TopologyReplies(topology),
             new MemoryBudget(options.memoryBudgetBytes()),
             new RequestCountLimit(),
+            new Diagnostics(),
             loops,
             new RequestMirror(),
             new HandoverState(new NettyTaskLoop(coreLoop)));

@@ -16,6 +16,7 @@ record FrontendContext(
     TopologyReplies topologyReplies,
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
+    Diagnostics diagnostics,
     ConnectionLoops loops,
     RequestMirror mirror,
     HandoverState handover) {}

@@ -7,6 +7,7 @@ public final class FrontendMetrics {
   private final AtomicLongArray counts = new AtomicLongArray(FrontendCounter.values().length);
   private final LatencyHistogram readLatency = new LatencyHistogram();
   private final LatencyHistogram writeLatency = new LatencyHistogram();
+  private final ExchangeRecorder recorder = new ExchangeRecorder();
 
   FrontendMetrics() {}
 
@@ -22,6 +23,11 @@ public final class FrontendMetrics {
   /** Returns the times from the arrival of a write to its reply, for writes without an error. */
   public LatencyHistogram getWriteLatency() {
     return writeLatency;
+  }
+
+  /** Returns the recorder of one loop, which {@link #addAll} does not sum. */
+  ExchangeRecorder getRecorder() {
+    return recorder;
   }
 
   void addCount(FrontendCounter counter, long amount) {

@@ -1,5 +1,8 @@
 package io.rejoindb.server.frontend;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.resp.Reply;
 
 /**
@@ -26,6 +29,11 @@ record LocalCommand(String name, int arity, Kind kind, Handler handler) {
   /** Executes a command whose arity is right. */
   interface Handler {
     Exchange execute(ClientState client, LocalArguments arguments);
+
+    /** Executes an {@link Kind#ORDINARY} command at {@code EXEC}, which cannot wait for a reply. */
+    default Reply executeInTransaction(ClientState client, LocalArguments arguments) {
+      return requireNonNull(execute(client, arguments).findReply());
+    }
   }
 
   /** A handler that knows its reply at once. */
@@ -48,6 +56,18 @@ record LocalCommand(String name, int arity, Kind kind, Handler handler) {
   /** Creates a command that is accepted for compatibility and has nothing to do here. */
   static LocalCommand createNoOp(String name, int arity) {
     return create(name, arity, (_, _) -> Reply.OK);
+  }
+
+  /** Returns this command, refused to every role but the administrator. */
+  LocalCommand requireAdministrator() {
+    return new LocalCommand(
+        name,
+        arity,
+        kind,
+        (client, arguments) ->
+            client.role == AccessRole.ADMINISTRATOR
+                ? handler.execute(client, arguments)
+                : Exchange.ofReply(Errors.createNoPermission(requireNonNull(client.role), name)));
   }
 
   boolean acceptsWordCount(int wordCount) {

@@ -19,6 +19,7 @@ final class LocalCommandTable {
               SessionCommands.createCommands(),
               ClusterCommands.createCommands(),
               ServerCommands.createCommands(),
+              DiagnosticCommands.createCommands(),
               CommandCatalog.createCommands())
           .flatMap(List::stream)
           .collect(
@@ -43,6 +44,10 @@ final class LocalCommandTable {
   /** Returns whether the command {@code name} has subcommands. */
   static boolean isContainer(String name) {
     return CONTAINER_NAMES.contains(name);
+  }
+
+  static Set<String> getNames() {
+    return COMMANDS.keySet();
   }
 
   static Set<String> getContainerNames() {

@@ -3,6 +3,7 @@ package io.rejoindb.server.frontend;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.keyspace.KeyspaceUsage;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,11 @@ public interface LocalReplica {
 
   /** Returns the highest position that this process knows to be committed. It never fails. */
   CompletableFuture<Optional<Watermark>> fetchWatermark();
+
+  /** Returns the usage of the applied state, if that can be read. It never fails. */
+  default CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Returns whether the configured layout was compared with the group's, and may be published. */
   default boolean isLayoutValidated() {

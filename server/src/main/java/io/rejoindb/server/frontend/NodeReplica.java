@@ -1,10 +1,13 @@
 package io.rejoindb.server.frontend;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import java.time.Instant;
@@ -59,5 +62,10 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
       case REFUSED -> "has refused its volume";
       case STOPPING -> "is shutting down";
     };
+  }
+
+  @Override
+  public CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
+    return requireNonNull(node.findRecordService()).fetchUsage();
   }
 }

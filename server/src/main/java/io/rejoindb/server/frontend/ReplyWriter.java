@@ -3,7 +3,6 @@ package io.rejoindb.server.frontend;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.rejoindb.records.reply.ReplyEncoder;
-import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.transport.Channels;
 import java.util.ArrayDeque;
@@ -17,7 +16,7 @@ final class ReplyWriter {
   private static final int MAX_IDLE_CAPACITY = 128;
 
   private final Channel channel;
-  private final RequestService requests;
+  private final ClientState client;
   private final OutputQueue output;
   private final Predicate<Exchange> isReplyWithheld;
   private final Runnable onSliceEncoded;
@@ -37,12 +36,12 @@ final class ReplyWriter {
    */
   ReplyWriter(
       Channel channel,
-      RequestService requests,
+      ClientState client,
       OutputQueue output,
       Predicate<Exchange> isReplyWithheld,
       Runnable onSliceEncoded) {
     this.channel = channel;
-    this.requests = requests;
+    this.client = client;
     this.output = output;
     this.isReplyWithheld = isReplyWithheld;
     this.onSliceEncoded = onSliceEncoded;
@@ -102,6 +101,7 @@ final class ReplyWriter {
         }
         nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
         recordReply(head, reply, nowNanos, metrics);
+        metrics.getRecorder().recordExchange(client, head, reply, nowNanos);
         encoder.startReply(reply, head.getVersion());
         isReplyStarted = true;
       }
@@ -129,7 +129,9 @@ final class ReplyWriter {
     ByteBuf chunk = output.tryAllocateChunk(STREAMED_SLICE_BYTES);
     if (chunk != null) {
       isSliceRunning = true;
-      requests
+      client
+          .context
+          .requests()
           .encodeSlice(head.getRequest(), () -> encoder.encodeSlice(chunk, chunk.writableBytes()))
           .thenAcceptAsync(isEncoded -> finishStreamedSlice(chunk, isEncoded), channel.eventLoop());
     }

@@ -1,7 +1,9 @@
 package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.command.GlobPattern;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
@@ -9,8 +11,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** {@code INFO}, {@code CONFIG} and the other commands that tools send to learn about a server. */
@@ -22,31 +25,40 @@ final class ServerCommands {
 
   private static final Map<String, String> PARAMETERS =
       Map.of(
-          "save", "",
-          "appendonly", "yes",
-          "appendfsync", "always",
-          "cluster-enabled", "yes",
-          "databases", "1",
-          "maxmemory", "0",
-          "maxmemory-policy", "noeviction",
-          "proto-max-bulk-len", Integer.toString(RequestLimits.DEFAULT.maxArgumentBytes()));
+          "save",
+          "",
+          "appendonly",
+          "yes",
+          "appendfsync",
+          "always",
+          "cluster-enabled",
+          "yes",
+          "databases",
+          "1",
+          "maxmemory",
+          "0",
+          "maxmemory-policy",
+          "noeviction",
+          "slowlog-max-len",
+          Integer.toString(SlowLog.MAX_ENTRY_COUNT),
+          "proto-max-bulk-len",
+          Integer.toString(RequestLimits.DEFAULT.maxArgumentBytes()));
 
   /** Parameters that only choose among Valkey's encodings, and so change no reply. */
   private static final Pattern ENCODING_PARAMETER =
       Pattern.compile("(hash|list|set|zset)-max-(listpack|ziplist|intset)-(entries|value|size)");
 
-  private static final List<String> ALL_SECTIONS = List.of("all", "default", "everything");
-
   private ServerCommands() {}
 
   static List<LocalCommand> createCommands() {
     return List.of(
-        LocalCommand.create(
-            "info", -1, (client, arguments) -> executeInfo(client.context, arguments)),
+        new LocalCommand("info", -1, LocalCommand.Kind.ORDINARY, new InfoCommand()),
         LocalCommand.create(
             "time", 1, (client, _) -> executeTime(client.context.replica().getTime())),
-        LocalCommand.create("config|get", -3, (_, arguments) -> executeConfigGet(arguments)),
-        LocalCommand.create("config|set", -4, (_, arguments) -> executeConfigSet(arguments)),
+        LocalCommand.create(
+            "config|get", -3, (client, arguments) -> executeConfigGet(client, arguments)),
+        LocalCommand.create(
+            "config|set", -4, (client, arguments) -> executeConfigSet(client, arguments)),
         // No function or script can be loaded, so none is left afterwards.
         LocalCommand.createNoOp("script|flush", -2),
         LocalCommand.createNoOp("function|flush", -2));
@@ -58,7 +70,11 @@ final class ServerCommands {
         Reply.bulk(Integer.toString(now.getNano() / 1_000)));
   }
 
-  private static Reply executeConfigGet(LocalArguments arguments) {
+  private static Reply executeConfigGet(ClientState client, LocalArguments arguments) {
+    Map<String, String> parameters = new TreeMap<>(PARAMETERS);
+    parameters.put(
+        SlowLog.THRESHOLD_PARAMETER,
+        Long.toString(client.context.diagnostics().slowLog.getThresholdMicros()));
     Map<String, String> matches = new LinkedHashMap<>();
     for (int index = 2; index < arguments.getCount(); index++) {
       String name = arguments.getKeyword(index);
@@ -66,17 +82,19 @@ final class ServerCommands {
         matches.put(name, "0");
       }
       GlobPattern pattern = new GlobPattern(name.getBytes(UTF_8));
-      PARAMETERS.keySet().stream()
-          .sorted()
+      parameters.keySet().stream()
           .filter(parameter -> pattern.matches(parameter.getBytes(UTF_8)))
-          .forEach(parameter -> matches.put(parameter, PARAMETERS.get(parameter)));
+          .forEach(parameter -> matches.put(parameter, parameters.get(parameter)));
     }
     List<Reply> fields = new ArrayList<>();
     matches.forEach((name, value) -> fields.addAll(List.of(Reply.bulk(name), Reply.bulk(value))));
     return Reply.map(fields);
   }
 
-  private static Reply executeConfigSet(LocalArguments arguments) {
+  private static Reply executeConfigSet(ClientState client, LocalArguments arguments) {
+    if (arguments.getCount() == 4 && arguments.getKeyword(2).equals(SlowLog.THRESHOLD_PARAMETER)) {
+      return setSlowLogThreshold(client, arguments.parseLong(3));
+    }
     if (arguments.getCount() % 2 != 0) {
       return Errors.createWrongArity("config|set");
     }
@@ -91,52 +109,11 @@ final class ServerCommands {
     return Reply.OK;
   }
 
-  private static Reply executeInfo(FrontendContext context, LocalArguments arguments) {
-    List<String> requested = arguments.getKeywordsFrom(1);
-    boolean includesAll =
-        requested.isEmpty() || requested.stream().anyMatch(ALL_SECTIONS::contains);
-    List<String> sections = new ArrayList<>();
-    createInfoSections(context)
-        .forEach((title, lines) -> {
-          if (includesAll || requested.contains(title.toLowerCase(Locale.ROOT))) {
-            sections.add("# " + title + "\r\n" + String.join("\r\n", lines) + "\r\n");
-          }
-        });
-    return Reply.verbatim(String.join("\r\n", sections));
-  }
-
-  private static Map<String, List<String>> createInfoSections(FrontendContext context) {
-    FrontendMetrics metrics = context.loops().sumMetrics();
-    Map<String, List<String>> sections = new LinkedHashMap<>();
-    sections.put(
-        "Server",
-        List.of(
-            "redis_version:" + COMPATIBLE_VERSION,
-            "redis_mode:cluster",
-            "server_name:" + SERVER_NAME,
-            "member_name:" + context.topology().getSelf().name(),
-            "process_id:" + ProcessHandle.current().pid(),
-            "tcp_port:" + context.topology().getSelf().address().port()));
-    sections.put(
-        "Clients",
-        List.of(
-            "connected_clients:" + context.loops().getConnectionCount(),
-            "maxclients:" + context.options().maxConnectionCount(),
-            "blocked_clients:0"));
-    sections.put(
-        "Memory", List.of("mem_clients_normal:" + context.memoryBudget().getReservedBytes()));
-    // A process that is not ready holds or redirects requests; clients must not wait for it.
-    sections.put("Persistence", List.of("loading:0"));
-    sections.put(
-        "Stats",
-        List.of(
-            "total_connections_received:" + metrics.getCount(FrontendCounter.CONNECTIONS_ACCEPTED),
-            "total_commands_processed:" + metrics.getCount(FrontendCounter.COMMANDS),
-            "rejected_connections:" + metrics.getCount(FrontendCounter.CONNECTIONS_REJECTED)));
-    sections.put(
-        "Replication",
-        List.of(context.replica().findSession() != null ? "role:master" : "role:slave"));
-    sections.put("Cluster", List.of("cluster_enabled:1"));
-    return sections;
+  private static Reply setSlowLogThreshold(ClientState client, OptionalLong micros) {
+    if (client.role != AccessRole.ADMINISTRATOR) {
+      return Errors.createNoPermission(requireNonNull(client.role), "config|set");
+    }
+    micros.ifPresent(client.context.diagnostics().slowLog::setThresholdMicros);
+    return micros.isPresent() ? Reply.OK : Errors.NOT_AN_INTEGER;
   }
 }

@@ -40,6 +40,7 @@ public final class ShadowFrontend {
             served.topologyReplies(),
             new MemoryBudget(MEMORY_BUDGET_BYTES),
             new RequestCountLimit(),
+            new Diagnostics(),
             new ConnectionLoops(eventLoop, 0),
             // These two are never connected, so a mirrored request cannot leave the process.
             new RequestMirror(),

@@ -16,6 +16,7 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.storage.StateStore;
@@ -165,5 +166,10 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     store.close();
     disk.close();
     assertThat(failures).isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
+    return records.fetchUsage();
   }
 }

@@ -1,0 +1,54 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.records.serving.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The estimated traffic of each slot since the process started. Thread-safe. */
+final class SlotStatistics {
+  static final List<String> METRIC_NAMES = List.of("requests", "writes", "network-bytes-in");
+
+  /** The type byte, a two-digit length and two line ends. */
+  private static final int ARGUMENT_FRAMING_BYTES = 7;
+
+  private static final Traffic NO_TRAFFIC = new Traffic(0, 0, 0);
+
+  /** The totals of one slot. */
+  record Traffic(long requestCount, long writeCount, long inputBytes) {
+    /** {@code metricIndex} is an index of {@link #METRIC_NAMES}. */
+    long getMetric(int metricIndex) {
+      return switch (metricIndex) {
+        case 0 -> requestCount;
+        case 1 -> writeCount;
+        default -> inputBytes;
+      };
+    }
+
+    Traffic addTraffic(Traffic other) {
+      return new Traffic(
+          requestCount + other.requestCount,
+          writeCount + other.writeCount,
+          inputBytes + other.inputBytes);
+    }
+  }
+
+  private final Map<Integer, Traffic> trafficBySlot = new ConcurrentHashMap<>();
+
+  void addSample(Request request, int weight) {
+    long inputBytes = 0;
+    for (byte[][] arguments : request.listArguments()) {
+      for (byte[] argument : arguments) {
+        inputBytes += (long) ARGUMENT_FRAMING_BYTES + argument.length;
+      }
+    }
+    trafficBySlot.merge(
+        request.getSlot(),
+        new Traffic(weight, request.isWrite() ? weight : 0, weight * inputBytes),
+        Traffic::addTraffic);
+  }
+
+  Traffic getTraffic(int slot) {
+    return trafficBySlot.getOrDefault(slot, NO_TRAFFIC);
+  }
+}
