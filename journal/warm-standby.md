@@ -49,8 +49,8 @@ The two "with" cells are one configuration on different vCPUs. The synthetic gro
 ## The leader's half of the core
 
 A profile of a successor, on a busy machine, showed 12 ms from the election to the first read. In the first 60 ms, 40% of its core thread's
-samples were in the interpreter or inside the JVM, although the AOT cache had loaded every class. `CoreWarmUp` (a2b26b6) therefore runs four cores in
-memory, on the standby only. The guess was a gain of 10 ms. The measured 1.4 ms is within the noise; unless slower machines show more, it should be removed.
+samples were in the interpreter or inside the JVM, although the AOT cache had loaded every class. `CoreWarmUp` (a2b26b6) therefore ran four cores in
+memory, on the standby only. The guess was a gain of 10 ms. The measured 1.4 ms is within the noise. On the slice the median handover took 46 ms without it and 45 with it, so it was removed.
 
 ## Connections moved in the handover
 

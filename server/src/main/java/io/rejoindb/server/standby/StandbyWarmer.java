@@ -15,23 +15,13 @@ import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.Purpose;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Mirrors requests while this process leads, executes them while it is the standby, and tells the
  * core once the process is warm. Confined to the core's event loop, except for its construction.
  */
 public final class StandbyWarmer {
-  private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmer.class);
-
-  /** Leaves the compiler to the leader change that has just named this standby. */
-  private static final long CORE_WARM_UP_DELAY_MILLIS = 1_000;
-
-  private static final long CORE_WARM_UP_STEP_MILLIS = 2;
-
   private final NodeHandle node;
   private final GroupId group;
   private final RecordService records;
@@ -104,7 +94,6 @@ public final class StandbyWarmer {
     node.getEventLoop()
         .terminationFuture()
         .addListener(_ -> eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
-    scheduleStep(eventLoop, CoreWarmUp::new, CORE_WARM_UP_DELAY_MILLIS);
     AgreedClock clock =
         () -> AgreedTime.ofMillis(node.getGroupClock().getCorrectedTime().toEpochMilli());
     return new MirrorReceiver(
@@ -112,24 +101,6 @@ public final class StandbyWarmer {
         frontend,
         eventLoop,
         this::markWarm);
-  }
-
-  private void scheduleStep(
-      EventLoop eventLoop, Supplier<CoreWarmUp> warmUpSupplier, long delayMillis) {
-    Runnable step =
-        () -> {
-          try {
-            CoreWarmUp warmUp = warmUpSupplier.get();
-            if (!node.getView(group).isServing() && warmUp.runStep()) {
-              scheduleStep(eventLoop, () -> warmUp, CORE_WARM_UP_STEP_MILLIS);
-            }
-          } catch (RuntimeException failure) {
-            LOG.warn(
-                "The core's warm-up failed; this replica will be slower when it first leads",
-                failure);
-          }
-        };
-    eventLoop.schedule(step, delayMillis, TimeUnit.MILLISECONDS);
   }
 
   /** At a low request rate, the process is as warm after this time as a leader would be. */
