@@ -116,4 +116,25 @@ In run 1, two generators waited for requests that the Java client never complete
 - In each roll by SIGTERM, two or three leaders were replaced as degraded, with round trips of 4 to 7 ms. The two steady runs had one such change between them.
 - Balancing is suspended for 60 s after a roll, which is longer than a run watches. Run 8 watched for 95 s, with `--read-back 80`: one more move left at most one leader on each machine.
 
+The one leader change of run 6 was the instrument's: a machine whose clock was ahead ended its processes before another had read its logs. The clean-up now waits 1 s.
+
+## Against etcd, with a standby that avoids slow machines
+
+A third set of VMs. Since bbaa5cf, the standby also warms up its core, and a new leader is not replaced as degraded in its first 10 s. Those changes were not measured separately.
+
+| Run | Write p50, p99 | Worst group's p99 | Read p99 | Stall | Slowest write at a leader change: median, worst | Elsewhere: median | Changes per group | Most leaders on a machine | Probe p99: median, worst machine | Failed | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 01-981d303 | 8.3; 24 | 33 | 23 | 80 | 45; 211 | 22 | 1.1 | 2 | 25; 555 | 0 | 0 |
+| 02-etcd | 13; 220 | 281 | 224 | 210 | 229; 662 | 51 | 2 | 2 | 38; 9,908 | 0 | 0 |
+| 03-981d303 | 8.4; 24 | 37 | 24 | 89 | 42; 223 | 21 | 1.2 | 2 | 17; 31 | 0 | 0 |
+| 04-etcd | 13; 45 | 68 | 57 | 99 | 228; 516 | 44 | 2.2 | 2 | 19; 49 | 0 | 0 |
+| 05-981d303 | 7.5; 20 | 28 | 20 | 77 | 48; 148 | 17 | 1.2 | 2 | 15; 36 | 0 | 0 |
+| 06-etcd | 14; 104 | 170 | 138 | 140 | 233; 417 | 58 | 2.3 | 2 | 27; 501 | 0 | 0 |
+
+- The worst server lost 51, 40 and 36% of its CPU time to steal in runs 1, 2 and 6, and under 20% in the others. Only runs 3 and 4 are a pair without that: 0.54 of etcd's worst p99.
+- In runs 1 and 2 it was the same server. Its four groups had a p99 of 23 to 29 ms in RejoinDB, and 240 to 281 ms in etcd, whose clients use every member.
+- One of the 63 leader changes had no restart as its cause, against 5 of 45 with bbaa5cf. The median handover did not change, and the worst was no better.
+
+## Not measured
+
 The random order, `orders` and TLS have run only on loopback. The slice has no option for a large data set, or for stock clients.
