@@ -95,6 +95,11 @@ public final class SimulatedStorage implements ReplicaStorage {
     }
   }
 
+  /** Returns false for a volume whose store was deleted before the process opened it. */
+  public boolean hasOpenedStore() {
+    return access instanceof VolumeAccess.Data data && data.stores().hasOpenedStore();
+  }
+
   /** Returns the rows of the core's own store. */
   public MemoryRowStore getRows() {
     return ((VolumeAccess.Data) access).stores().getCurrent().getRows();

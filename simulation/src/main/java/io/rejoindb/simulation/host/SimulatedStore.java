@@ -54,6 +54,10 @@ final class SimulatedStore implements StateStore {
   static final class Factory implements StateStore.Factory {
     private @Nullable SimulatedStore current;
 
+    boolean hasOpenedStore() {
+      return current != null;
+    }
+
     SimulatedStore getCurrent() {
       return requireNonNull(current);
     }

@@ -173,7 +173,10 @@ public final class ServingHost implements LocalReplica {
 
   private @Nullable RowStore findShadowRows() {
     CoreHost core = process.getCore();
-    return core == null || core.isClosed() || core.getIdentity().volumeUse() != VolumeUse.OWN
+    return core == null
+            || core.isClosed()
+            || core.getIdentity().volumeUse() != VolumeUse.OWN
+            || !core.getStorage().hasOpenedStore()
         ? null
         : useRows(core);
   }
