@@ -49,6 +49,32 @@ class LongWriteTest {
     assertThat(connection.getReplies()).containsExactly("OK", "[1 [1000 1]]", "3");
   }
 
+  /** The watched key is absent, so the fork needs a merge even after its rollback. */
+  @Test
+  void transactionThatStoresALargeValueCompletesAfterReplyMemoryShortages() {
+    replica.releaseAll();
+    replica.call("SET {t}large " + "x".repeat(1 << 20));
+    String fieldValue = "y".repeat(50);
+    replica.call("HSET {t}hash field " + fieldValue);
+    int readCount = 20_000;
+    String[] commands =
+        Stream.concat(
+                Stream.of(LONG_STEP, "COPY {t}large {t}copy"),
+                Stream.generate(() -> "HGET {t}hash field").limit(readCount))
+            .toArray(String[]::new);
+    WatchSet watchSet = new WatchSet();
+    SteppedConnection connection =
+        new SteppedConnection(replica, new MemoryBudget(0))
+            .sendRequests(
+                List.of(createWatch(watchSet, "{t}absent"), createExec(watchSet, commands)));
+    for (int stepCount = 0; replica.runStep(); stepCount++) {
+      assertThat(stepCount).as("stepCount").isLessThan(3_000);
+    }
+    assertThat(connection.getReplies())
+        .containsExactly("OK", "[1000 1" + (" " + fieldValue).repeat(readCount) + "]");
+    assertThat(replica.call("STRLEN {t}copy")).isEqualTo("1048576");
+  }
+
   @Test
   void writeToAnotherSlotIsNoConflict() {
     SteppedConnection connection = replica.start(LONG_TXN + " DO 2 INCR {t}a");

@@ -100,7 +100,10 @@ final class LongWriteRunner {
     // Its connection may have answered it meanwhile, as it does when the process shuts down.
     Reply refusal = queue.getFirstRequest().findEarlierRefusal();
     if (refusal == null && !write.isAborted()) {
-      List<LargeValue> values = write.hasStagedResults ? List.of() : fork.listValuesToStage();
+      // A deferred request has released its reply memory. Another attempt would fail earlier, and
+      // lower the size that the retry reserves.
+      boolean skipsStaging = write.hasStagedResults || queue.getFirstRequest().isDeferred();
+      List<LargeValue> values = skipsStaging ? List.of() : fork.listValuesToStage();
       if (!values.isEmpty()) {
         // The next attempt finds these values in the log, and so has only small effects.
         stager.addValues(queue, values);
