@@ -237,7 +237,9 @@ public final class Log extends LogReader implements Closeable {
     Segment provisional = new Segment(next.getId(), firstIndex, 0);
     int batchBytes = next.computeBatchBytes(new Batch(snapshot.startSegment(provisional), entries));
     try {
-      next.preallocate(batchBytes);
+      if (batchBytes > next.getSizeBytes()) {
+        next.preallocate(batchBytes);
+      }
       Segment segment = new Segment(next.getId(), firstIndex, next.getSizeBytes());
       next.append(new Batch(snapshot.startSegment(segment), entries), batchBytes);
       writer = next;

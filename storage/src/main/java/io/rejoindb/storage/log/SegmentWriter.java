@@ -58,17 +58,17 @@ final class SegmentWriter implements Closeable {
   /**
    * Extends the file with zeros to at least {@code minimumBytes}, and syncs it. Unlike fallocate,
    * this leaves no extent for a later fdatasync to convert through the file system's journal.
+   *
+   * <p>A file that is long enough is synced too: a killed process may have left its length
+   * unsynced.
    */
   void preallocate(long minimumBytes) throws IOException {
-    if (sizeBytes >= minimumBytes) {
-      return;
-    }
     ByteBuffer zeros = ByteBuffer.allocate(options.bufferBytes());
     for (long end = sizeBytes; end < minimumBytes; end += zeros.limit()) {
       file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), minimumBytes - end)), end);
     }
     file.sync();
-    sizeBytes = minimumBytes;
+    sizeBytes = Math.max(sizeBytes, minimumBytes);
   }
 
   /** Writes and syncs {@code batch}, whose {@code batchBytes} fit in the file. */
