@@ -202,3 +202,22 @@ the checker could not tell it from the forced one. 20,000 seeds pass with both c
 **Scripts.** Seed 7166068 is now `CUT_OFF_WITNESS_WITH_ZOMBIE`, and the removed refinement is its mutant, which gives a
 wrong answer there. Seed 6616918 ends beyond the bound, so it is a test of the accounting:
 `FaultBoundTest.recoveryThatUsesDeclarationOfServingLeaderEndsRun`.
+
+## Ten million seeds with the request path
+
+3,000,000 seeds at 1c4bb1f had no failure. 10,206,062 others at f02908b had 16. Replay them at that commit.
+
+| Seeds | Failure | Cause | State |
+| --- | --- | --- | --- |
+| 102950260 | A lost write | A zombie that the recovery never reached, and a rolled-back witness: two damaged members in a group of three. `FaultBound` took a generation from the zombie's own aborted Prepare for a promise, and counted one. | Open, and from one reading of the trace. Counting every replaced holder as damaged was rejected as too loose. A fix must track which coordinator it promised; both used term 4. |
+| 111330135 | An intact volume was set aside | A recycled log segment's length was never synced. Release 0.1.0 has this too. | Fixed in 0a0885a |
+| 116110013 | No reply | A long write that waited for reply memory staged its values again and again. | Fixed in 848ab31 |
+| 103848321, 106209671, 113733181, 116718113, 118903133, 119223803 | An exception in the simulator | Its host assumed that a standby has a store. The server does not. | Fixed in f98b1ff |
+| 100544864, 106368804, 112520964, 113036351, 116133983, 119113564 | A hole in a pipeline | The refusal ends after 500 ms, between two segments of one pipeline. Without that limit they pass, but a busy shared connection is refused forever. | Open |
+| 119630681 | No convergence, beyond the fault bound | Two volumes were wiped during `replace-member`. The new member has the longest log but no seat, and `force-recover` refuses the others because of it. | Open |
+
+These ranges (first seed + count) did not finish within the run's time limit, and are not counted. Whether they were slow or hung is unknown:
+100330000+24029, 101830000+33600, 102030000+36646, 102330000+34335, 103130000+32881, 103452500+7989, 104930000+28272,
+106530000+42745, 107230000+21055, 107430000+16182, 107530000+21290, 107730000+38282, 109530000+26785, 109757668+11347,
+110630000+31153, 111130000+36250, 111830000+22009, 113130000+28888, 116430000+18391, 117130000+25373, 117430000+22253,
+118330000+12807, 119830000+15243.
