@@ -32,9 +32,10 @@ class SliceScriptTest {
     prepareBundle();
     Path outputDirectory = clusters.createDirectory();
 
+    // The generators must start and preload within the warm-up, also on a busy machine.
     runScript(
         0,
-        "run measured+random+tls --clients 4 --warm-up 8 --roll 6 --settle 4",
+        "run measured+random+tls --clients 4 --warm-up 30 --roll 6 --settle 4",
         "--work-directory=" + clusters.createDirectory(),
         "--output-directory=" + outputDirectory);
 
