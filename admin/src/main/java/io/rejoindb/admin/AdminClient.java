@@ -191,7 +191,7 @@ public final class AdminClient {
         .findGroup(name)
         .orElseThrow(() ->
             new AdminException(
-                "%s is not a data member of this cluster; expected %s-GROUP-MEMBER with GROUP from 0 to %d"
-                    .formatted(name, layout.name(), layout.groupCount() - 1)));
+                "%s is not a data member of this cluster; expected %s-GROUP-MEMBER with an existing GROUP from 0 to %d"
+                    .formatted(name, layout.name(), layout.getGroupIdLimit() - 1)));
   }
 }

@@ -32,7 +32,7 @@ final class LayoutCheck {
     if (remote == null) {
       // Release 0.1.0 reports no layout, but a witness lists its groups.
       for (ProcessStatus.Core core : status.cores()) {
-        if (core.group().value() >= layout.groupCount() && isProven(core)) {
+        if (core.group().value() >= layout.initialGroupCount() && isProven(core)) {
           throw expected.createMismatch(status.name() + " is a member of group " + core.group());
         }
       }

@@ -1,6 +1,7 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.nio.file.Path;
@@ -36,11 +37,14 @@ final class ClusterOptions {
 
   /** Returns {@code groups} without duplicates, after checking that they exist. */
   static List<GroupId> checkGroups(AdminClient client, List<GroupId> groups) {
-    int groupCount = client.getConfig().getLayout().groupCount();
+    ClusterLayout layout = client.getConfig().getLayout();
     for (GroupId group : groups) {
-      if (group.value() >= groupCount) {
+      if (layout.isRemoved(group)) {
+        throw new ConfigException("group " + group + " was removed");
+      }
+      if (!layout.hasGroup(group)) {
         throw new ConfigException(
-            "--group must be from 0 to " + (groupCount - 1) + ", but is " + group);
+            "--group must be from 0 to " + (layout.getGroupIdLimit() - 1) + ", but is " + group);
       }
     }
     return groups.stream().distinct().toList();

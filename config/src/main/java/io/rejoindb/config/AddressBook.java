@@ -15,27 +15,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The configured address of each name: from the address file, else from the DNS template. Hosts are
- * not resolved. Thread-safe; only {@link #open} and {@link #reload} touch the disk.
+ * not resolved. Thread-safe; only opening and reloading touch the disk.
  */
 public final class AddressBook {
   private static final String NAME_PLACEHOLDER = "{name}";
 
   private record FileVersion(@Nullable Object fileKey, FileTime modifiedTime, long size) {}
 
-  private final ClusterLayout layout;
+  private final ClusterConfig config;
   private final @Nullable Path file;
   private final String template;
+  private volatile ClusterLayout layout;
   private volatile Map<MemberName, Address> listedAddresses = Map.of();
 
   /** Includes the names that the file no longer lists, because it may be incompletely written. */
   private final Map<MemberName, Address> lastListedAddresses = new ConcurrentHashMap<>();
 
   private @Nullable FileVersion loadedVersion;
+  private @Nullable FileVersion loadedChangesVersion;
 
-  private AddressBook(ClusterLayout layout, @Nullable Path file, String template) {
-    this.layout = layout;
+  private AddressBook(ClusterConfig config, @Nullable Path file) {
+    this.config = config;
+    this.layout = config.getLayout();
     this.file = file;
-    this.template = template;
+    this.template = config.get(Settings.ADDRESS_TEMPLATE);
   }
 
   /**
@@ -45,9 +48,25 @@ public final class AddressBook {
    */
   public static AddressBook open(ClusterConfig config, @Nullable Path overrideFile) {
     Path file = overrideFile != null ? overrideFile : config.findAddressFile().orElse(null);
-    var book = new AddressBook(config.getLayout(), file, config.get(Settings.ADDRESS_TEMPLATE));
+    var book = new AddressBook(config, file);
     book.reload();
     return book;
+  }
+
+  /** Returns the layout as of the last {@link #reloadLayout}. */
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  /** Rereads the group changes if they were modified, and returns whether the layout changed. */
+  public synchronized boolean reloadLayout() {
+    FileVersion version = readVersion(config.getGroupChangesFile());
+    ClusterLayout previousLayout = layout;
+    if (version != null && !version.equals(loadedChangesVersion)) {
+      layout = config.readCurrentLayout();
+      loadedChangesVersion = version;
+    }
+    return !layout.equals(previousLayout);
   }
 
   public boolean hasFile() {
@@ -105,6 +124,9 @@ public final class AddressBook {
   }
 
   private static @Nullable FileVersion readVersion(Path file) {
+    if (!Files.exists(file)) {
+      return null;
+    }
     try {
       BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
       return new FileVersion(

@@ -2,6 +2,7 @@ package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.Timing;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
 import org.tomlj.TomlTable;
 
-/** A validated, immutable {@code cluster.toml}. Loading it reads no other file. */
+/** A validated, immutable {@code cluster.toml}. Its layout includes the {@link GroupChanges}. */
 public final class ClusterConfig {
   public static final String FILE_NAME = "cluster.toml";
   static final String BOOTSTRAP_FILE_NAME = "bootstrap.json";
@@ -29,7 +30,7 @@ public final class ClusterConfig {
     rejectUnknownKeys();
     Settings.getAll().forEach(this::get);
     clusterId = get(Settings.CLUSTER_ID);
-    layout = readLayout();
+    layout = GroupChangesFile.readLayout(getGroupChangesFile(), readLayout());
     checkTiming();
   }
 
@@ -92,6 +93,29 @@ public final class ClusterConfig {
     return get(Settings.ADDRESS_FILE).isEmpty()
         ? Optional.empty()
         : Optional.of(resolvePath(Settings.ADDRESS_FILE));
+  }
+
+  public Path getGroupChangesFile() {
+    return file.resolveSibling(GroupChangesFile.FILE_NAME);
+  }
+
+  /** Returns the layout with the group changes that are on the disk now. */
+  public ClusterLayout readCurrentLayout() {
+    return GroupChangesFile.readLayout(
+        getGroupChangesFile(), layout.withChanges(GroupChanges.NONE));
+  }
+
+  /** Stores the group changes of {@code newLayout}, and returns the resulting configuration. */
+  public ClusterConfig writeLayout(ClusterLayout newLayout) throws IOException {
+    GroupChangesFile.writeLayout(getGroupChangesFile(), newLayout);
+    return load(file);
+  }
+
+  /** Returns the one-time permission to create the groups of {@code batch}. */
+  public Path getBootstrapFile(GroupBatch batch) {
+    return batch.firstId() == 0
+        ? getBootstrapFile()
+        : file.resolveSibling("bootstrap-" + batch.firstId() + ".json");
   }
 
   public Path getBootstrapFile() {

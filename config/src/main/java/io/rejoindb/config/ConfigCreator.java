@@ -16,7 +16,7 @@ import java.util.UUID;
 
 /** Writes the configuration directory of a new cluster. It never overwrites a file. */
 public final class ConfigCreator {
-  private static final String LOOPBACK_HOST = "127.0.0.1";
+  public static final String LOOPBACK_HOST = "127.0.0.1";
 
   private static final String UNSPENT_BOOTSTRAP_FILE =
       """
@@ -47,7 +47,9 @@ public final class ConfigCreator {
     Path secretsDirectory =
         directory.resolve(String.valueOf(Settings.SECRETS_DIRECTORY.defaultValue()));
     Path bootstrapFile = directory.resolve(ClusterConfig.BOOTSTRAP_FILE_NAME);
-    for (Path path : List.of(configFile, addressFile, secretsDirectory, bootstrapFile)) {
+    Path changesFile = directory.resolve(GroupChangesFile.FILE_NAME);
+    for (Path path :
+        List.of(configFile, addressFile, secretsDirectory, bootstrapFile, changesFile)) {
       if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
         throw new ConfigException(path + " already exists; nothing was written");
       }
@@ -58,19 +60,30 @@ public final class ConfigCreator {
     new Secrets(secretsDirectory).generateFiles();
     TextFiles.createFile(
         addressFile, AddressFile.formatAddresses(addresses), TextFiles.WORLD_READABLE);
-    TextFiles.createFile(
-        bootstrapFile,
-        UNSPENT_BOOTSTRAP_FILE.replace("CLUSTER_ID", clusterId.toString()),
-        TextFiles.OWNER_ONLY);
+    createBootstrapFile(bootstrapFile, clusterId);
+    if (!layout.changes().equals(GroupChanges.NONE)) {
+      GroupChangesFile.writeLayout(changesFile, layout);
+    }
     TextFiles.createFile(
         configFile, formatConfig(clusterId, layout, overrides), TextFiles.WORLD_READABLE);
     TextFiles.syncDirectory(directory);
     return ClusterConfig.load(configFile);
   }
 
+  public static void createBootstrapFile(Path file, ClusterId clusterId) throws IOException {
+    TextFiles.createFile(
+        file,
+        UNSPENT_BOOTSTRAP_FILE.replace("CLUSTER_ID", clusterId.toString()),
+        TextFiles.OWNER_ONLY);
+  }
+
   public static Map<MemberName, Address> assignLoopbackAddresses(
       ClusterLayout layout, int basePort) {
-    List<MemberName> names = layout.getAllProcesses();
+    return assignLoopbackAddresses(layout.getAllProcesses(), basePort);
+  }
+
+  public static Map<MemberName, Address> assignLoopbackAddresses(
+      List<MemberName> names, int basePort) {
     int maxBasePort = Ports.MAX_BASE_PORT - (names.size() - 1) * Ports.PORTS_PER_PROCESS;
     if (basePort < 1 || basePort > maxBasePort) {
       throw new ConfigException(
@@ -92,7 +105,7 @@ public final class ConfigCreator {
     values.put(Settings.FORMAT.key(), Settings.CURRENT_FORMAT);
     values.put(Settings.CLUSTER_ID.key(), clusterId.toString());
     values.put(Settings.CLUSTER_NAME.key(), layout.name());
-    values.put(Settings.GROUP_COUNT.key(), layout.groupCount());
+    values.put(Settings.GROUP_COUNT.key(), layout.initialGroupCount());
     values.put(Settings.GROUP_SIZE.key(), layout.groupSize());
     values.put(Settings.WITNESSES_PER_GROUP.key(), layout.witnessesPerGroup());
 

@@ -19,7 +19,7 @@ public record GroupSettings(
     ClusterLayout layout = config.getLayout();
     return new GroupSettings(
         layout.getDimensions(),
-        List.of(layout.getSlotRange(group)),
+        layout.getInitialSlots(group),
         config.get(Settings.TOKEN_WINDOW).toMillis());
   }
 

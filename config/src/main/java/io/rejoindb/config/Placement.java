@@ -57,15 +57,32 @@ public record Placement(
 
   /** Places every process; those on one machine get consecutive ports from {@code basePort}. */
   public static Placement compute(ClusterLayout layout, List<Machine> machines, int basePort) {
+    return compute(layout, machines, basePort, Map.of());
+  }
+
+  /**
+   * Places the processes that {@code existingAddresses} lacks. The others keep their addresses, and
+   * count as load of their machines. The risks are those of the newly placed groups.
+   */
+  public static Placement compute(
+      ClusterLayout layout,
+      List<Machine> machines,
+      int basePort,
+      Map<MemberName, Address> existingAddresses) {
     Assigner assigner = new Assigner(machines, basePort);
+    existingAddresses.forEach(
+        (name, address) -> assigner.addExisting(name, address, computeWeight(layout, name)));
     for (MemberName witness : layout.getAllWitnesses()) {
-      int weight = Math.ceilDiv(layout.getGroupsOf(witness).size(), WITNESS_GROUPS_PER_REPLICA);
-      assigner.assign(witness, weight, layout.getAllWitnesses());
+
+      assigner.assign(witness, computeWeight(layout, witness), layout.getAllWitnesses());
     }
     List<GroupId> machineRiskGroups = new ArrayList<>();
     List<GroupId> zoneRiskGroups = new ArrayList<>();
     int toleratedCount = layout.groupSize() / 2;
     for (GroupId group : layout.getGroups()) {
+      if (existingAddresses.keySet().containsAll(layout.getMembers(group))) {
+        continue;
+      }
       List<MemberName> names = new ArrayList<>(layout.getMembers(group));
       names.addAll(layout.getWitnesses(group));
       layout.getMembers(group).forEach(member -> assigner.assign(member, 1, names));
@@ -82,6 +99,10 @@ public record Placement(
     return new Placement(assigner.addresses, machineRiskGroups, zoneRiskGroups);
   }
 
+  private static int computeWeight(ClusterLayout layout, MemberName name) {
+    return Math.ceilDiv(layout.getGroupsOf(name).size(), WITNESS_GROUPS_PER_REPLICA);
+  }
+
   private static Machine parseMachine(List<String> fields) {
     if (fields.size() != 2) {
       throw new IllegalArgumentException(
@@ -95,7 +116,7 @@ public record Placement(
     private final int basePort;
     private final Map<MemberName, Address> addresses = new LinkedHashMap<>();
     private final Map<MemberName, Machine> machineByName = new HashMap<>();
-    private final Map<Machine, Integer> processCounts = new HashMap<>();
+    private final Map<Machine, Integer> nextPorts = new HashMap<>();
     private final Map<Machine, Integer> weights = new HashMap<>();
     private final Map<Machine, Integer> leaderCounts = new HashMap<>();
 
@@ -104,8 +125,22 @@ public record Placement(
       this.basePort = basePort;
     }
 
+    void addExisting(MemberName name, Address address, int weight) {
+      addresses.put(name, address);
+      for (Machine machine : machines) {
+        if (machine.host().equals(address.host())) {
+          machineByName.put(name, machine);
+          weights.merge(machine, weight, Integer::sum);
+          nextPorts.merge(machine, address.port() + Ports.PORTS_PER_PROCESS, Math::max);
+        }
+      }
+    }
+
     /** Picks the machine, then the zone, with the fewest of {@code peers}, then the least used. */
     void assign(MemberName name, int weight, List<MemberName> peers) {
+      if (addresses.containsKey(name)) {
+        return;
+      }
       Map<String, Long> peersByHost = countBy(Machine::host, peers);
       Map<String, Long> peersByZone = countBy(Machine::zone, peers);
       Machine machine =
@@ -116,8 +151,8 @@ public record Placement(
                   .thenComparingLong(candidate -> peersByZone.getOrDefault(candidate.zone(), 0L))
                   .thenComparingInt(candidate -> weights.getOrDefault(candidate, 0)));
       weights.merge(machine, weight, Integer::sum);
-      int port =
-          basePort + (processCounts.merge(machine, 1, Integer::sum) - 1) * Ports.PORTS_PER_PROCESS;
+      int port = Math.max(basePort, nextPorts.getOrDefault(machine, basePort));
+      nextPorts.put(machine, port + Ports.PORTS_PER_PROCESS);
       if (basePort < 1 || port > Ports.MAX_BASE_PORT) {
         throw new ConfigException(
             "base port " + basePort + " leaves too few ports on " + machine.host());

@@ -17,10 +17,10 @@ class ClusterLayoutTest {
 
     int nextSlot = 0;
     for (GroupId group : layout.getGroups()) {
-      SlotRange range = layout.getSlotRange(group);
+      SlotRange range = layout.getInitialSlots(group).getFirst();
       assertThat(range.first()).isEqualTo(nextSlot);
-      assertThat(layout.getGroupOfSlot(range.first())).isEqualTo(group);
-      assertThat(layout.getGroupOfSlot(range.last())).isEqualTo(group);
+      assertThat(layout.getInitialOwner(range.first())).isEqualTo(group);
+      assertThat(layout.getInitialOwner(range.last())).isEqualTo(group);
       nextSlot = range.last() + 1;
     }
     assertThat(nextSlot).isEqualTo(ClusterLayout.SLOT_COUNT);

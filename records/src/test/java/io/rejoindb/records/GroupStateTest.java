@@ -128,7 +128,7 @@ class GroupStateTest {
   private static GroupSettings createSettings(int groupCount) {
     ClusterLayout layout = new ClusterLayout("orders", groupCount, 3, 0);
     return new GroupSettings(
-        layout.getDimensions(), List.of(layout.getSlotRange(new GroupId(0))), WINDOW_MILLIS);
+        layout.getDimensions(), layout.getInitialSlots(new GroupId(0)), WINDOW_MILLIS);
   }
 
   private static void activateFormat(TestReplica leader) {

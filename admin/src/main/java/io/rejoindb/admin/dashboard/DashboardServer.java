@@ -18,6 +18,7 @@ import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -108,7 +109,7 @@ public final class DashboardServer implements AutoCloseable {
     Matcher eventsPath = EVENTS_PATH.matcher(path);
     int groupIndex =
         eventsPath.matches() ? Integer.parseInt(eventsPath.group(1)) : Integer.MAX_VALUE;
-    if (groupIndex < client.getConfig().getLayout().groupCount()) {
+    if (client.getConfig().getLayout().hasGroup(new GroupId(groupIndex))) {
       return new Content(
           200, "application/json", Json.format(fetchEvents(getStatus().groups().get(groupIndex))));
     }

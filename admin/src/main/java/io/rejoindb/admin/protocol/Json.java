@@ -9,6 +9,8 @@ import com.google.gson.Strictness;
 import com.google.gson.TypeAdapter;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonWriter;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupChanges;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
@@ -27,9 +29,18 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** JSON with snake_case field names, in which ids, names and addresses are plain values. */
 public final class Json {
+  /** A layout as in a backup's manifest. That of release 0.1.0 has no {@code changes}. */
+  private record LayoutFields(
+      String name,
+      int groupCount,
+      int groupSize,
+      int witnessesPerGroup,
+      @Nullable GroupChanges changes) {}
+
   private static final Gson COMPACT =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
@@ -52,6 +63,7 @@ public final class Json {
           .registerTypeAdapter(
               GroupId.class,
               adaptNumber(GroupId::value, value -> new GroupId(Math.toIntExact(value))))
+          .registerTypeAdapter(ClusterLayout.class, new LayoutAdapter().nullSafe())
           .create();
 
   private Json() {}
@@ -111,5 +123,30 @@ public final class Json {
         return wrap.apply(reader.nextLong());
       }
     }.nullSafe();
+  }
+
+  private static final class LayoutAdapter extends TypeAdapter<ClusterLayout> {
+    @Override
+    public void write(JsonWriter writer, ClusterLayout layout) throws IOException {
+      var fields =
+          new LayoutFields(
+              layout.name(),
+              layout.initialGroupCount(),
+              layout.groupSize(),
+              layout.witnessesPerGroup(),
+              layout.changes());
+      COMPACT.getAdapter(LayoutFields.class).write(writer, fields);
+    }
+
+    @Override
+    public ClusterLayout read(JsonReader reader) throws IOException {
+      LayoutFields fields = COMPACT.getAdapter(LayoutFields.class).read(reader);
+      return new ClusterLayout(
+          fields.name(),
+          fields.groupCount(),
+          fields.groupSize(),
+          fields.witnessesPerGroup(),
+          Objects.requireNonNullElse(fields.changes(), GroupChanges.NONE));
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.admin.status;
 
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMap;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
@@ -70,7 +71,7 @@ public final class GroupAnalysis {
         null,
         explanation.reason(),
         explanation.advice(),
-        view.layout().getSlotRange(view.group()).toString(),
+        SlotMap.formatRanges(view.layout().getInitialSlots(view.group())),
         leader.core().commitPosition().index(),
         members,
         findFormat(),
@@ -101,7 +102,7 @@ public final class GroupAnalysis {
         obstacle == null ? null : obstacle.kind(),
         explanation.reason(),
         explanation.advice(),
-        view.layout().getSlotRange(view.group()).toString(),
+        SlotMap.formatRanges(view.layout().getInitialSlots(view.group())),
         responders.stream()
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),

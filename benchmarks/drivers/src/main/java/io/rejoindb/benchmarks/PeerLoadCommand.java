@@ -74,7 +74,7 @@ final class PeerLoadCommand implements Callable<Integer> {
       }
       CommandSender router =
           (command, isWrite, callback) -> {
-            GroupId group = layout.getGroupOfSlot(HashSlots.computeSlot(command[1]));
+            GroupId group = layout.getInitialOwner(HashSlots.computeSlot(command[1]));
             pools.get(group.value()).sendCommand(command, isWrite, callback);
           };
       return benchmark.runSteady(router, layout);

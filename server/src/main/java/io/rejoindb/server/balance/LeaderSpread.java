@@ -23,8 +23,8 @@ final class LeaderSpread {
 
   LeaderSpread(ClusterLayout layout, List<GroupView> views) {
     this.layout = layout;
-    this.views = views;
-    views.forEach(view -> leaderCounts.merge(getHost(view.leader()), 1, Integer::sum));
+    this.views = views.stream().filter(view -> !layout.isRemoved(view.group())).toList();
+    this.views.forEach(view -> leaderCounts.merge(getHost(view.leader()), 1, Integer::sum));
   }
 
   /** Returns the number of leaders on the machine of {@code address}. */
@@ -33,7 +33,7 @@ final class LeaderSpread {
   }
 
   int getGroupCount() {
-    return layout.groupCount();
+    return Math.max(layout.groupCount(), views.size());
   }
 
   /**
@@ -73,8 +73,8 @@ final class LeaderSpread {
     for (GroupView view : views) {
       view.members().forEach(member -> plannedCounts.putIfAbsent(getHost(member), 0));
     }
-    int floor = layout.groupCount() / plannedCounts.size();
-    int ceiling = Math.ceilDiv(layout.groupCount(), plannedCounts.size());
+    int floor = getGroupCount() / plannedCounts.size();
+    int ceiling = Math.ceilDiv(getGroupCount(), plannedCounts.size());
     Set<GroupId> movedGroups = new HashSet<>();
     for (Pass pass :
         List.of(new Pass(ceiling, floor), new Pass(ceiling, ceiling), new Pass(floor, floor))) {

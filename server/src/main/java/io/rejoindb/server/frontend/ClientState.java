@@ -31,6 +31,8 @@ final class ClientState {
   /** Whether the client has sent {@code RJ.STANDBY}, and so keeps a connection to the standby. */
   boolean followsStandby;
 
+  boolean acceptsGroupRedirects;
+
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
 

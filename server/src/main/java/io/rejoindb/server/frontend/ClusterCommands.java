@@ -47,7 +47,7 @@ final class ClusterCommands {
 
   /** The state is always ok: ioredis would give up the whole cluster for one group's election. */
   private static Reply describeCluster(Topology topology) {
-    int groupCount = topology.getLayout().groupCount();
+    int groupCount = topology.getGroups(topology.getSlotMap()).size();
     long term = topology.getTerm(topology.getOwnGroup()).value();
     List<String> lines =
         List.of(
@@ -57,7 +57,7 @@ final class ClusterCommands {
             "cluster_slots_pfail:0",
             "cluster_slots_fail:0",
             "cluster_known_nodes:" + groupCount * topology.getLayout().groupSize(),
-            "cluster_size:" + groupCount,
+            "cluster_size:" + topology.getSlotMap().getOwners().size(),
             "cluster_current_epoch:" + term,
             "cluster_my_epoch:" + term);
     return Reply.verbatim(String.join("\r\n", lines) + "\r\n");

@@ -1,9 +1,6 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.AccessRole;
-import io.rejoindb.config.SlotRange;
-import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.serving.Request;
@@ -23,7 +20,6 @@ final class CommandInterpreter {
 
   private final ClientState client;
   private final Topology topology;
-  private final SlotRange ownSlots;
 
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
@@ -33,7 +29,6 @@ final class CommandInterpreter {
   CommandInterpreter(ClientState client) {
     this.client = client;
     this.topology = client.context.topology();
-    this.ownSlots = topology.getLayout().getSlotRange(topology.getOwnGroup());
   }
 
   Exchange interpretCommand(byte[][] arguments) {
@@ -179,18 +174,10 @@ final class CommandInterpreter {
     if (sessionError != null) {
       return sessionError;
     }
-    return slot == Request.NO_SLOT || ownSlots.contains(slot) ? null : redirectToOtherGroup(slot);
-  }
-
-  private Reply redirectToOtherGroup(int slot) {
-    GroupId group = topology.getLayout().getGroupOfSlot(slot);
-    for (MemberAddress member : topology.getMembers(group)) {
-      // A stale hint may name an address that has since been given to this process.
-      if (!member.address().equals(topology.getSelf().address())) {
-        return Errors.createMoved(slot, member.address());
-      }
-    }
-    return Reply.error("NOTAPPLIED no address of group " + group + " is known");
+    return slot == Request.NO_SLOT
+            || topology.getSlotMap().getOwner(slot).equals(topology.getOwnGroup())
+        ? null
+        : GroupRedirects.createRedirect(client, slot, topology.getSlotMap().getOwner(slot));
   }
 
   private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {

@@ -98,6 +98,7 @@ final class ConnectionCommands {
     if (arguments.getKeywordsFrom(2).contains("independent-writes")) {
       client.sequence.setIndependentWrites(true);
     }
+    client.acceptsGroupRedirects |= arguments.getKeywordsFrom(2).contains("group-redirects");
     return Reply.OK;
   }
 

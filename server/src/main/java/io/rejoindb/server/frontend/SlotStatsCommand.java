@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.config.SlotMap;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
@@ -70,14 +71,14 @@ final class SlotStatsCommand {
   private static Exchange listSlots(
       ClientState client, IntStream slots, Comparator<Row> order, long limit) {
     var topology = client.context.topology();
-    var ownSlots = topology.getLayout().getSlotRange(topology.getOwnGroup());
+    SlotMap slotMap = topology.getSlotMap();
     Diagnostics diagnostics = client.context.diagnostics();
     return diagnostics.startReport(
         client,
         () ->
             Reply.array(
                 slots
-                    .filter(ownSlots::contains)
+                    .filter(slot -> slotMap.getOwner(slot).equals(topology.getOwnGroup()))
                     .mapToObj(slot -> new Row(slot, diagnostics.slotStatistics.getTraffic(slot)))
                     .sorted(order)
                     .limit(limit)

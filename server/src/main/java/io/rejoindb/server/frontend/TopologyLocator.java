@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.records.serving.LeaderLocator;
@@ -7,6 +8,7 @@ import io.rejoindb.records.serving.Request;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,13 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
   }
 
   IntFunction<Reply> createRedirection(Address address) {
+    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? getFirstOwnSlot() : slot, address);
+  }
+
+  private int getFirstOwnSlot() {
     Topology topology = context.topology();
-    int firstSlot = topology.getLayout().getSlotRange(topology.getOwnGroup()).first();
-    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? firstSlot : slot, address);
+    List<SlotRange> ranges = topology.getSlotMap().getRanges(topology.getOwnGroup());
+    return ranges.isEmpty() ? 0 : ranges.getFirst().first();
   }
 
   @Override

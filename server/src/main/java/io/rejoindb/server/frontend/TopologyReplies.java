@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.config.SlotMap;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -12,12 +13,14 @@ import io.rejoindb.server.gossip.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +41,17 @@ final class TopologyReplies {
 
   /** All that a group's part of a reply depends on. The leader is the first member. */
   private record GroupState(
-      GroupId group, Term term, List<MemberAddress> members, List<MemberAddress> formerLeaders) {}
+      GroupId group,
+      Term term,
+      List<SlotRange> ranges,
+      List<MemberAddress> members,
+      List<MemberAddress> formerLeaders) {}
+
+  private record SlotsEntry(int firstSlot, Reply reply) {}
 
   private final Topology topology;
-  private final CachedReply<Reply> slots = new CachedReply<>(this::createSlotRange, Reply::array);
+  private final CachedReply<List<SlotsEntry>> slots =
+      new CachedReply<>(TopologyReplies::createSlotsEntries, TopologyReplies::assembleSlots);
   private final CachedReply<Reply> shards = new CachedReply<>(this::createShard, Reply::array);
   private final CachedReply<String> nodes =
       new CachedReply<>(
@@ -89,16 +99,34 @@ final class TopologyReplies {
         : members;
   }
 
-  private Reply createSlotRange(GroupState state) {
-    List<Reply> fields = new ArrayList<>(getSlotBounds(state.group()));
-    for (MemberAddress member : state.members()) {
-      fields.add(
-          Reply.array(
-              Reply.bulk(member.address().host()),
-              Reply.integer(member.address().port()),
-              Reply.bulk(computeNodeId(member.name()))));
+  /** The entries of one group share the encoding of its members. */
+  private static List<SlotsEntry> createSlotsEntries(GroupState state) {
+    List<Reply> members = state.members().stream().map(TopologyReplies::describeSlotsNode).toList();
+    List<SlotsEntry> entries = new ArrayList<>();
+    for (SlotRange range : state.ranges()) {
+      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), members.stream()).toList());
+      entries.add(
+          new SlotsEntry(
+              range.first(), state.ranges().size() == 1 ? Reply.preEncode(entry) : entry));
     }
-    return Reply.preEncode(Reply.array(fields));
+    return entries;
+  }
+
+  private static Reply describeSlotsNode(MemberAddress member) {
+    return Reply.preEncode(
+        Reply.array(
+            Reply.bulk(member.address().host()),
+            Reply.integer(member.address().port()),
+            Reply.bulk(computeNodeId(member.name()))));
+  }
+
+  private static Reply assembleSlots(List<List<SlotsEntry>> parts) {
+    return Reply.array(
+        parts.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(SlotsEntry::firstSlot))
+            .map(SlotsEntry::reply)
+            .toList());
   }
 
   private Reply createShard(GroupState state) {
@@ -106,7 +134,9 @@ final class TopologyReplies {
     state.members().forEach(member -> members.add(describeShardNode(member, members.isEmpty())));
     return Reply.preEncode(
         Reply.map(
-            Reply.bulk("slots"), Reply.array(getSlotBounds(state.group())),
+            Reply.bulk("slots"),
+                Reply.array(
+                    state.ranges().stream().flatMap(TopologyReplies::getSlotBounds).toList()),
             Reply.bulk("nodes"), Reply.array(members)));
   }
 
@@ -146,9 +176,11 @@ final class TopologyReplies {
         .append(isLeader ? "master -" : "slave " + computeNodeId(leader.name()))
         .append(" 0 0 ")
         .append(state.term())
-        .append(" connected")
-        .append(isLeader ? " " + topology.getLayout().getSlotRange(state.group()) : "")
-        .append('\n');
+        .append(" connected");
+    if (isLeader) {
+      state.ranges().forEach(range -> text.append(' ').append(range));
+    }
+    text.append('\n');
   }
 
   private boolean hasRecentlyLed(MemberAddress member) {
@@ -159,9 +191,8 @@ final class TopologyReplies {
             .isPresent();
   }
 
-  private List<Reply> getSlotBounds(GroupId group) {
-    SlotRange range = topology.getLayout().getSlotRange(group);
-    return List.of(Reply.integer(range.first()), Reply.integer(range.last()));
+  private static Stream<Reply> getSlotBounds(SlotRange range) {
+    return Stream.of(Reply.integer(range.first()), Reply.integer(range.last()));
   }
 
   /** A reply that is assembled from one part of type {@code T} per group. */
@@ -187,18 +218,23 @@ final class TopologyReplies {
           || System.nanoTime() - assemblyNanos > MAX_REPLY_AGE_NANOS) {
         assemblyNanos = System.nanoTime();
         revision = currentRevision;
+        SlotMap slotMap = topology.getSlotMap();
         reply =
-            assembler.apply(topology.getLayout().getGroups().stream().map(this::getPart).toList());
+            assembler.apply(
+                topology.getGroups(slotMap).stream()
+                    .map(group -> getPart(group, slotMap))
+                    .toList());
       }
       return reply;
     }
 
-    private T getPart(GroupId group) {
+    private T getPart(GroupId group, SlotMap slotMap) {
       List<MemberAddress> members = getMembers(group);
       GroupState state =
           new GroupState(
               group,
               topology.getTerm(group),
+              slotMap.getRanges(group),
               members,
               members.stream().skip(1).filter(TopologyReplies.this::hasRecentlyLed).toList());
       Part<T> part = parts.get(group);

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,9 +16,11 @@ final class ChannelLink implements GossipLink {
   private static final Logger LOG = LoggerFactory.getLogger(ChannelLink.class);
 
   private final Channel channel;
+  private final PeerProtocol protocol;
   private final GossipTraffic traffic;
 
-  ChannelLink(Channel channel, GossipTraffic traffic) {
+  ChannelLink(Channel channel, PeerProtocol protocol, GossipTraffic traffic) {
+    this.protocol = protocol;
     this.channel = channel;
     this.traffic = traffic;
   }
@@ -46,6 +49,11 @@ final class ChannelLink implements GossipLink {
   @Override
   public void addCloseListener(Runnable listener) {
     channel.closeFuture().addListener(_ -> listener.run());
+  }
+
+  @Override
+  public boolean isLayoutCompared() {
+    return protocol.isAtLeast(PeerProtocol.V2);
   }
 
   @Override

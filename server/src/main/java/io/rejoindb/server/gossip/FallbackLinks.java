@@ -53,7 +53,8 @@ final class FallbackLinks {
     ClusterLayout layout = topology.getLayout();
     MemberName name =
         topology.getMemberName(
-            new GroupId(random.nextInt(layout.groupCount())), random.nextInt(layout.groupSize()));
+            new GroupId(random.nextInt(layout.getGroupIdLimit())),
+            random.nextInt(layout.groupSize()));
     List<Address> addresses = topology.getCandidateAddresses(name);
     if (!addresses.isEmpty() && !name.equals(topology.getSelf().name())) {
       pendingAttemptCount++;

@@ -1,8 +1,10 @@
 package io.rejoindb.server.gossip;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -60,8 +62,7 @@ public final class Gossip implements OutsideWatermarks {
 
   /** Accepts and dials neighbors. Any thread may call it. */
   public void start() {
-    connector.accept(
-        Purpose.GOSSIP, channel -> agent.acceptLink(new ChannelLink(channel, traffic)));
+    connector.accept(Purpose.GOSSIP, channel -> agent.acceptLink(createLink(channel)));
     coreLoop.execute(agent::start);
   }
 
@@ -70,7 +71,7 @@ public final class Gossip implements OutsideWatermarks {
    * volume: a refused one is never written. Any thread may call it.
    */
   public void attachVolume(Disk disk, Executor blockingExecutor) {
-    WatermarkFile file = new WatermarkFile(disk);
+    WatermarkFile file = new WatermarkFile(disk, dimensions.groupCount());
     CompletableFuture.supplyAsync(file::read, blockingExecutor)
         .thenAcceptAsync(
             stored ->
@@ -84,7 +85,8 @@ public final class Gossip implements OutsideWatermarks {
    * reduced group count, because its slot range only grows.
    */
   public static void validateGroupCount(Disk disk, ClusterDimensions dimensions) {
-    for (GroupWatermark stored : new WatermarkFile(disk).read()) {
+    for (GroupWatermark stored :
+        new WatermarkFile(disk, dimensions.groupCount()).readInitialGroups()) {
       if (stored.group().value() >= dimensions.groupCount()) {
         throw dimensions.createMismatch("the volume has a watermark of group " + stored.group());
       }
@@ -100,6 +102,11 @@ public final class Gossip implements OutsideWatermarks {
     agent.onLeaderChanged(leader);
   }
 
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public void onOwnershipChanged(List<SlotClaim> claims) {
+    agent.onOwnershipChanged(claims);
+  }
+
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
     agent.fetchWatermarks(timeout, onFetched);
@@ -112,6 +119,10 @@ public final class Gossip implements OutsideWatermarks {
   public CompletableFuture<?> close() {
     return CompletableFuture.runAsync(agent::close, coreLoop)
         .thenComposeAsync(_ -> agent.getWatermarkStore().saveChanges(), coreLoop);
+  }
+
+  private GossipLink createLink(Channel channel) {
+    return new ChannelLink(channel, connector.getChannelProtocol(channel), traffic);
   }
 
   private final class Host implements GossipHost {
@@ -133,7 +144,7 @@ public final class Gossip implements OutsideWatermarks {
       connector
           .connect(Purpose.GOSSIP, name, address)
           .whenComplete((channel, failure) ->
-              onFinished.accept(failure == null ? new ChannelLink(channel, traffic) : null));
+              onFinished.accept(failure == null ? createLink(channel) : null));
     }
   }
 }

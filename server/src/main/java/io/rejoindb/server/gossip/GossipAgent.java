@@ -1,5 +1,7 @@
 package io.rejoindb.server.gossip;
 
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Seat;
@@ -40,9 +42,12 @@ public final class GossipAgent implements OutsideWatermarks {
   private final Supplier<OwnStatus> statusSupplier;
   private final ViewFlood flood;
   private final WatermarkStore watermarkStore = new WatermarkStore();
-  private final List<OutboundLink> outboundLinks;
+
   private final FallbackLinks fallbackLinks;
 
+  private List<OutboundLink> outboundLinks = List.of();
+  private List<Neighbors.Position> neighbors = List.of();
+  private @Nullable ClusterLayout neighborLayout;
   private long tickCount;
   private boolean isClosed;
 
@@ -56,22 +61,37 @@ public final class GossipAgent implements OutsideWatermarks {
     this.random = random;
     this.statusSupplier = statusSupplier;
     this.flood = new ViewFlood(topology, host);
-    this.outboundLinks =
-        Neighbors.chooseForMember(
-                topology.getLayout(), topology.getOwnGroup(), topology.getSelf().name())
-            .stream()
-            .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
-            .toList();
+
     this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
   }
 
   /** Dials the neighbors. */
   public void start() {
+    updateNeighbors();
+    host.schedule(TICK_INTERVAL, this::runTick);
+  }
+
+  private void updateNeighbors() {
+    if (isClosed || topology.getLayout().equals(neighborLayout)) {
+      return;
+    }
+    neighborLayout = topology.getLayout();
+    List<Neighbors.Position> chosen =
+        Neighbors.chooseForMember(
+            neighborLayout, topology.getOwnGroup(), topology.getSelf().name());
+    if (chosen.equals(neighbors)) {
+      return;
+    }
+    neighbors = chosen;
+    outboundLinks.forEach(OutboundLink::close);
+    outboundLinks =
+        chosen.stream()
+            .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
+            .toList();
     for (int index = 0; index < outboundLinks.size(); index++) {
       host.schedule(
           Duration.ofMillis(DIAL_INTERVAL_MILLIS * index), outboundLinks.get(index)::connect);
     }
-    host.schedule(TICK_INTERVAL, this::runTick);
   }
 
   /** Takes a connection that another agent has opened. */
@@ -85,6 +105,12 @@ public final class GossipAgent implements OutsideWatermarks {
     host.schedule(Duration.ZERO, this::publishStatus);
   }
 
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public void onOwnershipChanged(List<SlotClaim> claims) {
+    topology.setOwnClaims(claims);
+    host.schedule(Duration.ZERO, this::publishStatus);
+  }
+
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
     new WatermarkFetch(topology, host, onFetched).start(timeout);
@@ -94,7 +120,7 @@ public final class GossipAgent implements OutsideWatermarks {
   public void close() {
     publishStatus();
     isClosed = true;
-    outboundLinks.forEach(OutboundLink::stopConnecting);
+    outboundLinks.forEach(OutboundLink::close);
     fallbackLinks.closeLinks();
     flood.closeLinks();
   }
@@ -133,6 +159,7 @@ public final class GossipAgent implements OutsideWatermarks {
     } else {
       fallbackLinks.openLinks();
     }
+    updateNeighbors();
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();
@@ -162,13 +189,22 @@ public final class GossipAgent implements OutsideWatermarks {
             .flatMap(this::findMemberAddress)
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
-    if (known == null || !known.hasContents(status.term(), topology.getSelf(), members)) {
+    List<SlotClaim> claims = topology.getOwnClaims();
+    if (known == null
+        || !known.claims().equals(claims)
+        || !known.hasContents(status.term(), topology.getSelf(), members)) {
       long version =
           GroupView.computeNextVersion(known == null ? 0 : known.version(), status.term());
       int id = random.nextInt(1, Integer.MAX_VALUE);
       flood.mergeView(
           new GroupView(
-              topology.getOwnGroup(), version, id, status.term(), topology.getSelf(), members));
+              topology.getOwnGroup(),
+              version,
+              id,
+              status.term(),
+              topology.getSelf(),
+              members,
+              claims));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.rejoindb.server.gossip;
 
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
@@ -12,10 +14,15 @@ import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
-/** The wire format of gossip: a version byte, a type byte and the message's fields. */
+/**
+ * The wire format of gossip: a version byte, a type byte and the message's fields. Only views with
+ * claims need version 3, and no slot moves before every process is upgraded.
+ */
 public final class GossipCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int BASE_VERSION = 2;
+  private static final int CLAIMS_VERSION = 3;
   private static final int VIEWS = 0;
   private static final int WATERMARKS = 1;
   private static final int WATERMARK_REQUEST = 2;
@@ -50,7 +57,10 @@ public final class GossipCodec {
   }
 
   private static void writeMessage(Encoder out, GossipMessage message) {
-    out.writeByte(FORMAT_VERSION);
+    boolean hasClaims =
+        message instanceof Views(var views)
+            && views.stream().anyMatch(view -> !view.claims().isEmpty());
+    out.writeByte(hasClaims ? CLAIMS_VERSION : BASE_VERSION);
     switch (message) {
       case Digest(var viewIds) -> {
         out.writeByte(DIGEST);
@@ -58,7 +68,7 @@ public final class GossipCodec {
       }
       case Views(var views) -> {
         out.writeByte(VIEWS);
-        out.writeList(views, GossipCodec::writeView);
+        out.writeList(views, (_, view) -> writeView(out, view, hasClaims));
       }
       case Watermarks(var watermarks) -> {
         out.writeByte(WATERMARKS);
@@ -73,37 +83,53 @@ public final class GossipCodec {
 
   private static GossipMessage readMessage(Decoder in) {
     int version = in.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != BASE_VERSION && version != CLAIMS_VERSION) {
       throw new MalformedDataException("unknown gossip format version " + version);
     }
     int type = in.readByte();
     return switch (type) {
       case DIGEST ->
           new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
-      case VIEWS -> new Views(in.readList(GossipCodec::readView));
+      case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
       default -> throw new MalformedDataException("unknown gossip message type " + type);
     };
   }
 
-  private static void writeView(Encoder out, GroupView view) {
+  private static void writeView(Encoder out, GroupView view, boolean hasClaims) {
     ValueCodec.writeGroupId(out, view.group());
     out.writeLong(view.version());
     out.writeInt(view.id());
     ValueCodec.writeTerm(out, view.term());
     writeMember(out, view.leader());
     out.writeList(view.members(), GossipCodec::writeMember);
+    if (hasClaims) {
+      out.writeList(view.claims(), GossipCodec::writeClaim);
+    }
   }
 
-  private static GroupView readView(Decoder in) {
+  private static GroupView readView(Decoder in, boolean hasClaims) {
     return new GroupView(
         ValueCodec.readGroupId(in),
         in.readLong(),
         in.readInt(),
         ValueCodec.readTerm(in),
         readMember(in),
-        in.readList(GossipCodec::readMember));
+        in.readList(GossipCodec::readMember),
+        hasClaims ? in.readList(GossipCodec::readClaim) : List.of());
+  }
+
+  private static void writeClaim(Encoder out, SlotClaim claim) {
+    out.writeInt(claim.slots().first());
+    out.writeInt(claim.slots().last());
+    ValueCodec.writeGroupId(out, claim.owner());
+    out.writeLong(claim.epoch());
+  }
+
+  private static SlotClaim readClaim(Decoder in) {
+    return new SlotClaim(
+        new SlotRange(in.readInt(), in.readInt()), ValueCodec.readGroupId(in), in.readLong());
   }
 
   private static void writeMember(Encoder out, MemberAddress member) {

@@ -9,6 +9,11 @@ public interface GossipLink {
 
   void addCloseListener(Runnable listener);
 
+  /** Returns whether the handshake compared the two ends' initial layouts. */
+  default boolean isLayoutCompared() {
+    return true;
+  }
+
   /** Returns false while the send buffer is full. */
   boolean isWritable();
 

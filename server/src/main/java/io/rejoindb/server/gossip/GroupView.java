@@ -1,5 +1,6 @@
 package io.rejoindb.server.gossip;
 
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
@@ -12,6 +13,7 @@ import java.util.List;
  *     volumes are restored.
  * @param id a positive random number that stands for this view in digests
  * @param members the data members in seat order, including the leader
+ * @param claims the ranges that moves have given to the group or taken from it
  */
 public record GroupView(
     GroupId group,
@@ -19,12 +21,25 @@ public record GroupView(
     int id,
     Term term,
     MemberAddress leader,
-    List<MemberAddress> members) {
+    List<MemberAddress> members,
+    List<SlotClaim> claims) {
   /** Leaves room for this many views in one term before they run into the next term's versions. */
   private static final long VERSIONS_PER_TERM = 1 << 20;
 
   public GroupView {
     members = List.copyOf(members);
+    claims = List.copyOf(claims);
+  }
+
+  /** Creates the view of a group that has taken part in no move. */
+  public GroupView(
+      GroupId group,
+      long version,
+      int id,
+      Term term,
+      MemberAddress leader,
+      List<MemberAddress> members) {
+    this(group, version, id, term, leader, members, List.of());
   }
 
   /** Returns a version that outranks {@code knownVersion} and the unseen views of earlier terms. */

@@ -61,8 +61,11 @@ final class OutboundLink {
     return link != null;
   }
 
-  void stopConnecting() {
+  void close() {
     isStopped = true;
+    if (link != null) {
+      link.close();
+    }
   }
 
   private void finishAttempt(@Nullable GossipLink connected) {

@@ -1,6 +1,8 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotMap;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -9,6 +11,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,18 +26,28 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's belief about who leads each group and where its members listen. Any thread reads
- * it; leaders and views are set on the core thread.
+ * One replica's belief about who owns each slot, who leads each group and where its members listen.
+ * Any thread reads it; leaders and views are set on the core thread.
  */
 public final class Topology {
-  private final ClusterLayout layout;
+
   private final MemberAddress self;
   private final GroupId ownGroup;
   private final Function<MemberName, Optional<Address>> configuredAddresses;
-  private final AtomicReferenceArray<@Nullable GroupView> views;
+
   private final Map<MemberName, Long> replacementNanosByLeader = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
+
+  private volatile ClusterLayout layout;
+
+  /** Grows beyond the layout when gossip tells of an added group. */
+  private volatile AtomicReferenceArray<@Nullable GroupView> views;
+
+  private volatile List<SlotClaim> ownClaims = List.of();
+
+  /** Null after a claim has changed. Written under this object's lock. */
+  private volatile @Nullable SlotMap slotMap;
 
   private volatile @Nullable LeaderHint ownLeader;
   private volatile @Nullable LeaderHint lastOwnLeader;
@@ -58,11 +71,66 @@ public final class Topology {
             .findGroup(name)
             .orElseThrow(() -> new IllegalArgumentException(name + " is not a data member"));
     this.configuredAddresses = configuredAddresses;
-    this.views = new AtomicReferenceArray<>(layout.groupCount());
+    this.views = new AtomicReferenceArray<>(layout.getGroupIdLimit());
   }
 
   public ClusterLayout getLayout() {
     return layout;
+  }
+
+  /** Takes the current layout, after it or the configured addresses have changed. */
+  public void refreshConfiguration(ClusterLayout newLayout) {
+    layout = newLayout;
+    revision.incrementAndGet();
+  }
+
+  /**
+   * Returns the map of the latest views and this replica's own state. It does not accumulate
+   * claims, because a forced recovery can take one back.
+   */
+  public SlotMap getSlotMap() {
+    SlotMap current = slotMap;
+    return current != null ? current : buildSlotMap();
+  }
+
+  private synchronized SlotMap buildSlotMap() {
+    SlotMap current = slotMap;
+    if (current == null) {
+      List<SlotClaim> claims = new ArrayList<>(ownClaims);
+      getViews().forEach(view -> claims.addAll(view.claims()));
+      current = new SlotMap(layout, claims);
+      slotMap = current;
+    }
+    return current;
+  }
+
+  private synchronized void invalidateSlotMap() {
+    slotMap = null;
+    revision.incrementAndGet();
+  }
+
+  List<SlotClaim> getOwnClaims() {
+    return ownClaims;
+  }
+
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public void setOwnClaims(List<SlotClaim> claims) {
+    ownClaims = claims.stream().filter(claim -> claim.epoch() > 0).toList();
+    invalidateSlotMap();
+  }
+
+  /**
+   * Returns the groups that the layout or gossip names, in order. An owner of slots is listed even
+   * if the layout has removed it: a client would otherwise omit its keys from a scan.
+   */
+  public List<GroupId> getGroups(SlotMap owners) {
+    BitSet ids = new BitSet();
+    ids.set(0, layout.getGroupIdLimit());
+    getViews().forEach(view -> ids.set(view.group().value()));
+    layout.changes().removedGroups().forEach(group -> ids.clear(group.value()));
+    owners.getOwners().forEach(group -> ids.set(group.value()));
+    ids.set(ownGroup.value());
+    return ids.stream().mapToObj(GroupId::new).toList();
   }
 
   public MemberAddress getSelf() {
@@ -78,14 +146,12 @@ public final class Topology {
     return findView(getOwnGroup()) != null;
   }
 
-  /** Returns a number that grows whenever {@link #getMembers} may give another result. */
+  /**
+   * Returns a number that grows whenever {@link #getMembers} or {@link #getSlotMap} may give
+   * another result.
+   */
   public long getRevision() {
     return revision.get();
-  }
-
-  /** Announces that the configured addresses have changed. */
-  public void refreshAddresses() {
-    revision.incrementAndGet();
   }
 
   /** Returns the serving leader of this replica's group, or null during an election or transfer. */
@@ -145,7 +211,7 @@ public final class Topology {
   /** Returns the address that the leader of its group has published for {@code name}. */
   public Optional<Address> findAddress(MemberName name) {
     return layout
-        .findGroup(name)
+        .parseGroup(name)
         .map(this::findView)
         .flatMap(view -> view.members().stream().filter(m -> m.name().equals(name)).findFirst())
         .map(MemberAddress::address);
@@ -167,7 +233,8 @@ public final class Topology {
   }
 
   @Nullable GroupView findView(GroupId group) {
-    return views.get(group.value());
+    AtomicReferenceArray<@Nullable GroupView> current = views;
+    return group.value() < current.length() ? current.get(group.value()) : null;
   }
 
   public List<GroupView> getViews() {
@@ -196,7 +263,15 @@ public final class Topology {
     if (current != null && !current.leader().name().equals(view.leader().name())) {
       replacementNanosByLeader.put(current.leader().name(), System.nanoTime());
     }
+    if (view.group().value() >= views.length()) {
+      var grown = new AtomicReferenceArray<@Nullable GroupView>(view.group().value() + 1);
+      getViews().forEach(known -> grown.set(known.group().value(), known));
+      views = grown;
+    }
     views.set(view.group().value(), view);
+    if (!view.claims().equals(current == null ? List.of() : current.claims())) {
+      invalidateSlotMap();
+    }
     revision.incrementAndGet();
     if (view.group().equals(ownGroup)) {
       updateOwnLeader();

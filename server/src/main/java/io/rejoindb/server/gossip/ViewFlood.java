@@ -1,5 +1,6 @@
 package io.rejoindb.server.gossip;
 
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
@@ -19,13 +20,15 @@ final class ViewFlood {
   /** Bounds a frame, and the time that either end's core thread spends on it. */
   static final int MAX_VIEWS_PER_BATCH = 100;
 
+  private static final int MAX_CLAIMS_PER_BATCH = 2_000;
+
   /** Batches the views of a cold start, and costs a leader change this much per hop. */
   private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
   /** What is known about the other end of a link whose digest has arrived. */
   private static final class RemoteState {
     /** For each group, the id of a view that the other end holds or has replaced by a newer one. */
-    final int[] viewIds;
+    int[] viewIds;
 
     /** The groups whose view the other end may lack. */
     final BitSet pendingGroups = new BitSet();
@@ -33,6 +36,17 @@ final class ViewFlood {
     RemoteState(int[] viewIds) {
       this.viewIds = viewIds;
       pendingGroups.set(0, viewIds.length);
+    }
+
+    /** Sets the id for {@code view}'s group, and returns whether that changed it. */
+    boolean recordView(GroupView view) {
+      int groupIndex = view.group().value();
+      if (groupIndex >= viewIds.length) {
+        viewIds = Arrays.copyOf(viewIds, groupIndex + 1);
+      }
+      boolean isNew = viewIds[groupIndex] != view.id();
+      viewIds[groupIndex] = view.id();
+      return isNew;
     }
   }
 
@@ -61,7 +75,7 @@ final class ViewFlood {
 
   /** Sends the views that differ from {@code digest} over {@code link}, and then every change. */
   void receiveDigest(GossipLink link, Digest digest) {
-    int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getLayout().groupCount());
+    int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getViewIds().length);
     remoteStates.put(link, new RemoteState(viewIds));
     addLink(link);
     scheduleBatch();
@@ -70,10 +84,11 @@ final class ViewFlood {
   void receiveViews(GossipLink link, List<GroupView> views) {
     RemoteState remote = remoteStates.get(link);
     for (GroupView view : views) {
-      if (view.group().value() >= topology.getLayout().groupCount()) {
+      if (view.group().value() >= topology.getLayout().getGroupIdLimit()
+          && !link.isLayoutCompared()) {
         host.onUnknownGroup(view.group());
-      } else if (remote != null) {
-        remote.viewIds[view.group().value()] = view.id();
+      } else if (remote != null && view.group().value() < ClusterLayout.SLOT_COUNT) {
+        remote.recordView(view);
         mergeView(view);
       }
     }
@@ -125,11 +140,14 @@ final class ViewFlood {
   private List<GroupView> takeBatch(RemoteState remote) {
     List<GroupView> views = new ArrayList<>();
     int groupIndex = remote.pendingGroups.nextSetBit(0);
-    while (groupIndex >= 0 && views.size() < MAX_VIEWS_PER_BATCH) {
+    int claimCount = 0;
+    while (groupIndex >= 0
+        && views.size() < MAX_VIEWS_PER_BATCH
+        && claimCount < MAX_CLAIMS_PER_BATCH) {
       remote.pendingGroups.clear(groupIndex);
       GroupView view = topology.findView(new GroupId(groupIndex));
-      if (view != null && view.id() != remote.viewIds[groupIndex]) {
-        remote.viewIds[groupIndex] = view.id();
+      if (view != null && remote.recordView(view)) {
+        claimCount += view.claims().size();
         views.add(view);
       }
       groupIndex = remote.pendingGroups.nextSetBit(groupIndex);

@@ -8,7 +8,9 @@ import io.rejoindb.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,42 +22,65 @@ import org.slf4j.LoggerFactory;
 final class WatermarkFile {
   static final String FILE_NAME = "watermarks";
 
+  /** Separate, because the groups in the other file are evidence of the initial group count. */
+  private static final String ADDED_GROUPS_FILE_NAME = "watermarks-added";
+
   private static final Logger LOG = LoggerFactory.getLogger(WatermarkFile.class);
   private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
   private static final int FORMAT_VERSION = 1;
 
   private final Disk disk;
+  private final int initialGroupCount;
 
-  WatermarkFile(Disk disk) {
+  WatermarkFile(Disk disk, int initialGroupCount) {
     this.disk = disk;
+    this.initialGroupCount = initialGroupCount;
   }
 
   /** Returns the stored watermarks, or none if the file is missing or invalid. */
   List<GroupWatermark> read() {
+    return Stream.concat(readInitialGroups().stream(), readFile(ADDED_GROUPS_FILE_NAME).stream())
+        .toList();
+  }
+
+  List<GroupWatermark> readInitialGroups() {
+    return readFile(FILE_NAME);
+  }
+
+  private List<GroupWatermark> readFile(String fileName) {
     try {
-      byte[] contents = disk.readAllBytes(FILE_NAME);
+      byte[] contents = disk.readAllBytes(fileName);
       return Decoder.decode(ByteBuffer.wrap(contents), WatermarkFile::readContents);
     } catch (NoSuchFileException e) {
       return List.of();
     } catch (IOException | MalformedDataException e) {
-      LOG.warn("ignoring the file {}: {}", FILE_NAME, e.getMessage());
+      LOG.warn("ignoring the file {}: {}", fileName, e.getMessage());
       return List.of();
     }
   }
 
   /** Replaces the file atomically, and returns whether that succeeded. */
   boolean write(List<GroupWatermark> watermarks) {
+    List<GroupWatermark> initial = new ArrayList<>();
+    List<GroupWatermark> added = new ArrayList<>();
+    watermarks.forEach(
+        entry -> (entry.group().value() < initialGroupCount ? initial : added).add(entry));
+    return writeFile(FILE_NAME, initial)
+        && (added.isEmpty() || writeFile(ADDED_GROUPS_FILE_NAME, added));
+  }
+
+  private boolean writeFile(String fileName, List<GroupWatermark> watermarks) {
     try {
       disk.delete(TEMPORARY_FILE_NAME);
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME, Disk.OpenMode.WRITE)) {
         file.write(ByteBuffer.wrap(Encoder.encode(watermarks, WatermarkFile::writeContents)), 0);
         file.sync();
       }
-      disk.rename(TEMPORARY_FILE_NAME, FILE_NAME);
+      disk.rename(TEMPORARY_FILE_NAME, fileName);
       disk.syncDirectory(Disk.ROOT);
       return true;
     } catch (IOException e) {
-      LOG.warn("cannot write the file {}: {}", FILE_NAME, e.getMessage());
+      LOG.warn("cannot write the file {}: {}", fileName, e.getMessage());
       return false;
     }
   }

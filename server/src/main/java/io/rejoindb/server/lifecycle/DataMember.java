@@ -205,7 +205,7 @@ final class DataMember implements Member {
 
   @Override
   public void onAddressesChanged() {
-    topology.refreshAddresses();
+    topology.refreshConfiguration(node.getAddressBook().getLayout());
   }
 
   @Override

@@ -70,7 +70,7 @@ final class RefusedVolume implements AutoCloseable {
   private boolean isDataMemberOfCluster(VolumeOwner owner) {
     return owner.cluster().equals(node.getConfig().getClusterId())
         && owner.group() != null
-        && owner.group().value() < node.getConfig().getLayout().groupCount();
+        && node.getAddressBook().getLayout().hasGroup(owner.group());
   }
 
   /**

@@ -45,6 +45,7 @@ final class Supervisor {
     this.reloaders =
         List.of(
             new FileReloader(node, node.getAddressBook()::reload, this::onAddressesChanged),
+            new FileReloader(node, node.getAddressBook()::reloadLayout, this::onAddressesChanged),
             new FileReloader(
                 node,
                 node.getSecurity()::reload,

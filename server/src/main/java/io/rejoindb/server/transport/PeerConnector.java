@@ -25,6 +25,11 @@ public interface PeerConnector {
    */
   void accept(Purpose purpose, Consumer<Channel> receiver);
 
+  /** Returns the version of a channel that this connector has opened or accepted. */
+  default PeerProtocol getChannelProtocol(Channel channel) {
+    return getProtocol(channel);
+  }
+
   /** Returns the authenticated process at the other end of {@code channel}. */
   static ProcessInfo getRemote(Channel channel) {
     return channel.attr(Handshake.RESULT).get().remote();

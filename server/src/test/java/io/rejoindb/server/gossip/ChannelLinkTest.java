@@ -3,6 +3,7 @@ package io.rejoindb.server.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +12,7 @@ class ChannelLinkTest {
   void closesAConnectionThatSendsButReceivesNothing() {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
-    ChannelLink link = new ChannelLink(channel, new GossipTraffic());
+    ChannelLink link = new ChannelLink(channel, PeerProtocol.LATEST, new GossipTraffic());
     link.setReceiver((_, _) -> {});
 
     for (int second = 0; second < GossipAgent.READ_TIMEOUT_SECONDS; second++) {

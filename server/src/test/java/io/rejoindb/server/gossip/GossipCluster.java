@@ -19,6 +19,7 @@ import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
@@ -55,6 +56,7 @@ final class GossipCluster implements AutoCloseable {
   static final HistoryId HISTORY_ID = new HistoryId(new UUID(1, 2));
 
   final ClusterLayout layout;
+  volatile PeerProtocol protocol = PeerProtocol.LATEST;
 
   private final UUID networkId = UUID.randomUUID();
   private final EventLoopGroup loops =
@@ -168,6 +170,11 @@ final class GossipCluster implements AutoCloseable {
         }
       });
       return result;
+    }
+
+    @Override
+    public PeerProtocol getChannelProtocol(Channel channel) {
+      return protocol;
     }
 
     @Override

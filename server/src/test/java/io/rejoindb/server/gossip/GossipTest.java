@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -54,6 +55,7 @@ class GossipTest {
   @Test
   void reportsAGroupThatTheLayoutLacksOnlyOnTheMisconfiguredProcess() {
     try (GossipCluster cluster = new GossipCluster(2)) {
+      cluster.protocol = PeerProtocol.V1;
       cluster.startAll();
       electLeader(cluster, "orders-1-3", 2);
       cluster.getMember("orders-0-1").stop();

@@ -81,7 +81,7 @@ class ViewFloodTest implements GossipHost {
     runBatches();
 
     assertThat(source.getViews()).isEmpty();
-    assertThat(link.getViews()).containsExactly(createView(1, 1, 5));
+    assertThat(link.getViews()).containsExactly(createView(1, 1, 5), createView(250, 1, 6));
   }
 
   @Test

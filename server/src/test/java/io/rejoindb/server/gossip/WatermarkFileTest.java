@@ -25,7 +25,7 @@ class WatermarkFileTest {
             new GroupWatermark(
                 new GroupId(4), new Watermark(GossipCluster.HISTORY_ID, 0, position)));
     try (LocalDisk disk = LocalDisk.lock(directory)) {
-      WatermarkFile file = new WatermarkFile(disk);
+      WatermarkFile file = new WatermarkFile(disk, 5);
       assertThat(file.write(watermarks)).isTrue();
       assertThat(file.read()).isEqualTo(watermarks);
       Path path = directory.resolve(WatermarkFile.FILE_NAME);

@@ -147,7 +147,7 @@ public final class ServingHost implements LocalReplica {
     GroupSettings groupSettings =
         new GroupSettings(
             LAYOUT.getDimensions(),
-            List.of(LAYOUT.getSlotRange(GROUP)),
+            LAYOUT.getInitialSlots(GROUP),
             settings.tokenPolicy().window().toMillis());
     requests.requestGroupState(new GroupState(format, groupSettings));
   }

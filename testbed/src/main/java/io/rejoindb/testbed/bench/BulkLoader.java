@@ -42,7 +42,7 @@ final class BulkLoader implements Closeable {
       return;
     }
     progress.accept("Writing %,d MiB of %s".formatted(byteCount >> 20, keySpace));
-    long keysPerGroup = Math.ceilDiv(byteCount, (long) VALUE_BYTES * layout.groupCount());
+    long keysPerGroup = Math.ceilDiv(byteCount, (long) VALUE_BYTES * layout.initialGroupCount());
     LoadOptions options =
         LoadOptions.builder()
             .workload(LoadOptions.WorkloadKind.KEY_VALUE)

@@ -69,7 +69,8 @@ public final class CheckedLoad implements AutoCloseable {
     KeySampler sampler = KeySampler.create(options.distribution(), options.zipfExponent(), keys);
     requests = new RequestFactory(workload, sampler, keys.keyCount(), sourceId);
     recorder =
-        new LoadRecorder(layout.groupCount(), options.seriesInterval(), options.keepsTimelines());
+        new LoadRecorder(
+            layout.initialGroupCount(), options.seriesInterval(), options.keepsTimelines());
     history = new HistoryWriter(historyFile, sourceId);
     executor = new RequestExecutor(sender, keys, requests, history, recorder);
   }
@@ -231,7 +232,7 @@ public final class CheckedLoad implements AutoCloseable {
             : DEFAULT_KEY_VALUE_SPACE;
     return new KeySpace(
         Objects.requireNonNullElse(options.keySpace(), defaultName),
-        options.computeKeyCount(layout.groupCount()),
+        options.computeKeyCount(layout.initialGroupCount()),
         layout,
         options.onlyGroup());
   }

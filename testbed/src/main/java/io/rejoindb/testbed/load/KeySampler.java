@@ -33,7 +33,7 @@ interface KeySampler {
   }
 
   private static KeySampler createHotGroup(KeySpace keys, double exponent) {
-    int groupCount = keys.layout().groupCount();
+    int groupCount = keys.layout().initialGroupCount();
     int[] hotIndexes =
         IntStream.range(0, keys.keyCount()).filter(index -> keys.getGroup(index) == 0).toArray();
     int[] otherIndexes =

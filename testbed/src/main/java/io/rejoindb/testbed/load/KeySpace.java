@@ -80,8 +80,8 @@ final class KeySpace {
   }
 
   private int getGroupOfTag(int tagNumber) {
-    return layout.groupCount() == 1
+    return layout.initialGroupCount() == 1
         ? 0
-        : layout.getGroupOfSlot(HashSlots.computeSlot(formatKey(tagNumber, NO_SUFFIX))).value();
+        : layout.getInitialOwner(HashSlots.computeSlot(formatKey(tagNumber, NO_SUFFIX))).value();
   }
 }

@@ -21,7 +21,7 @@ class KeySamplerTest {
     var keys = new KeySpace("a", 100, KEYS.layout(), new GroupId(2));
 
     assertThat(IntStream.range(0, 100).map(index -> HashSlots.computeSlot(keys.createKey(index))))
-        .allMatch(slot -> KEYS.layout().getGroupOfSlot(slot).equals(new GroupId(2)));
+        .allMatch(slot -> KEYS.layout().getInitialOwner(slot).equals(new GroupId(2)));
     assertThat(IntStream.range(0, 100).mapToLong(keys::getKeyId)).doesNotHaveDuplicates();
   }
 

@@ -1,0 +1,41 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.config.SlotMap;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.Topology;
+import java.util.List;
+
+/** The replies that send a client to another group. */
+final class GroupRedirects {
+  private GroupRedirects() {}
+
+  /**
+   * Returns {@code MOVED}, or {@code OTHERGROUP group first-slot last-slot address...} for a client
+   * that keeps state per group and so must tell a moved slot from a new leader.
+   */
+  static Reply createRedirect(ClientState client, int slot, GroupId owner) {
+    Topology topology = client.context.topology();
+    // A stale hint may name an address that has since been given to this process.
+    List<Address> addresses =
+        topology.getMembers(owner).stream()
+            .map(MemberAddress::address)
+            .filter(address -> !address.equals(topology.getSelf().address()))
+            .toList();
+    if (addresses.isEmpty()) {
+      return Reply.error("NOTAPPLIED no address of group " + owner + " is known");
+    }
+    if (!client.acceptsGroupRedirects) {
+      return Errors.createMoved(slot, addresses.getFirst());
+    }
+    SlotMap slotMap = topology.getSlotMap();
+    SlotRange range =
+        slotMap.getOwner(slot).equals(owner) ? slotMap.getRange(slot) : new SlotRange(slot, slot);
+    var text = new StringBuilder("OTHERGROUP " + owner + " " + range.first() + " " + range.last());
+    addresses.forEach(address -> text.append(" " + address.host() + ":" + address.port()));
+    return Reply.error(text.toString());
+  }
+}
