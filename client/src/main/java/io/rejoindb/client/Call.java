@@ -125,6 +125,15 @@ final class Call<T> implements Request {
         failedAttemptCount++;
         getRouter().redirect(this, connection.address, error);
       }
+      case "OTHERGROUP" -> {
+        failedAttemptCount++;
+        lastFailure = new ErrorReplyException(error);
+        if (!hasAmbiguousAttempt) {
+          // Each group has its own sequence of tokens.
+          token = command.token;
+        }
+        getRouter().slotRouter.redirect(this, error);
+      }
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
         ErrorReplyException cause = new ErrorReplyException(error);

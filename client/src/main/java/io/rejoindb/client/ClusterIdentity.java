@@ -62,7 +62,8 @@ final class ClusterIdentity {
   List<byte[][]> createHandshake(int groupId) {
     // Concurrent calls have no order, so one refused write need not stop the others.
     return List.of(
-        createSessionRequest(groupId), Arguments.encodeAll("CLIENT", "CAPA", "independent-writes"));
+        createSessionRequest(groupId),
+        Arguments.encodeAll("CLIENT", "CAPA", "independent-writes", "group-redirects"));
   }
 
   byte[][] createSessionRequest(int groupId) {

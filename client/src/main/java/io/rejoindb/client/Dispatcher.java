@@ -1,9 +1,7 @@
 package io.rejoindb.client;
 
-import io.rejoindb.resp.HashSlots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -21,14 +19,13 @@ final class Dispatcher {
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final IoContext context;
-  private final Supplier<LoadShedder> shedderFactory;
+
   private final TopologyLoader topologyLoader;
-  private final List<GroupRouter> routers = new ArrayList<>();
-  private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
+  private final SlotRouter slotRouter;
   private final CallQueue awaitingTopology;
   private final Runnable drainTask = this::drainInbox;
 
-  /** Publishes {@code routersBySlot}, which does not change afterwards, to submitting threads. */
+  /** Publishes the first topology to submitting threads. */
   private volatile boolean hasTopology;
 
   /** No call has an earlier deadline, so ticks before it need not visit the calls. */
@@ -43,8 +40,9 @@ final class Dispatcher {
 
   Dispatcher(IoContext context, Supplier<LoadShedder> shedderFactory) {
     this.context = context;
-    this.shedderFactory = shedderFactory;
+
     this.topologyLoader = new TopologyLoader(context, this::onTopologyLoaded);
+    this.slotRouter = new SlotRouter(context, topologyLoader, shedderFactory);
     this.awaitingTopology = new CallQueue(context.settings().maxQueuedCalls());
   }
 
@@ -75,7 +73,7 @@ final class Dispatcher {
   }
 
   private LoadShedder getShedder(Call<?> call) {
-    return routersBySlot[call.slot].shedder;
+    return slotRouter.getShedder(call.slot);
   }
 
   /**
@@ -116,7 +114,7 @@ final class Dispatcher {
         () -> {
           routeInboxCalls(Integer.MAX_VALUE);
           awaitingTopology.visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
-          routers.forEach(GroupRouter::close);
+          slotRouter.getRouters().forEach(GroupRouter::close);
         };
     context.eventLoop().submit(failCalls).syncUninterruptibly();
   }
@@ -152,32 +150,16 @@ final class Dispatcher {
       awaitingTopology.addOrFail(call);
       topologyLoader.requestLoad();
     } else if (call.isAdmitted() || call.tryAdmit(getShedder(call))) {
-      routersBySlot[call.slot].route(call);
+      slotRouter.route(call);
     } else {
       call.refuse(getShedder(call));
     }
   }
 
-  private void onTopologyLoaded(List<GroupLayout> groups) {
-    if (!hasTopology) {
-      for (GroupLayout group : groups) {
-        GroupRouter router =
-            new GroupRouter(
-                context,
-                routers.size(),
-                groups.size(),
-                group,
-                topologyLoader,
-                shedderFactory.get());
-        routers.add(router);
-        Arrays.fill(routersBySlot, group.firstSlot(), group.lastSlot() + 1, router);
-      }
-      hasTopology = true;
-      awaitingTopology.drainTo(this::route);
-    }
-    for (GroupLayout group : groups) {
-      routersBySlot[group.firstSlot()].addMembers(group.members());
-    }
+  private void onTopologyLoaded(List<GroupLayout> ranges) {
+    slotRouter.setTopology(ranges);
+    hasTopology = true;
+    awaitingTopology.drainTo(this::route);
   }
 
   private void scheduleTick() {
@@ -194,7 +176,7 @@ final class Dispatcher {
       nextDeadlineScanNanos = nowNanos + MAX_DEADLINE_SCAN_INTERVAL_NANOS;
       awaitingTopology.visitCalls(
           call -> checkDeadline(call, nowNanos, topologyLoader.getLastFailure()));
-      for (GroupRouter router : routers) {
+      for (GroupRouter router : slotRouter.getRouters()) {
         router.visitCalls(call -> checkDeadline(call, nowNanos, router.getRoutingFailure()));
       }
     }
@@ -202,7 +184,7 @@ final class Dispatcher {
     if (isBusy) {
       topologyLoader.requestLoad();
     }
-    for (GroupRouter router : routers) {
+    for (GroupRouter router : slotRouter.getRouters()) {
       isBusy |= router.runTick(nowNanos);
     }
     if (isBusy) {

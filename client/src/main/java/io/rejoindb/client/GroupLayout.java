@@ -1,16 +1,26 @@
 package io.rejoindb.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespProtocolException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 
-/** One entry of {@code CLUSTER SLOTS}: an inclusive slot range, and its members, leader first. */
-record GroupLayout(int firstSlot, int lastSlot, List<ServerAddress> members) {
+/**
+ * One entry of {@code CLUSTER SLOTS}: an inclusive slot range, its group, and the members, leader
+ * first.
+ */
+record GroupLayout(int firstSlot, int lastSlot, int groupId, List<ServerAddress> members) {
+  /** A node id is the end of {@code NAME-GROUP-MEMBER} in hexadecimal, padded with zeros. */
+  private static final Pattern MEMBER_NAME = Pattern.compile(".*-([0-9]{1,5})-[0-9]+\\x00*");
 
-  /** Parses {@code CLUSTER SLOTS}. The index in the result is the group id. */
+  /** Parses {@code CLUSTER SLOTS}. */
   static List<GroupLayout> parseAll(Reply reply) {
     List<GroupLayout> groups = new ArrayList<>();
     Replies.toList(reply).forEach(entry -> groups.add(parse(Replies.toList(entry))));
@@ -38,18 +48,26 @@ record GroupLayout(int firstSlot, int lastSlot, List<ServerAddress> members) {
         members.add(new ServerAddress(host, port));
       }
     }
+    int groupId = parseGroupId(Replies.toText(Replies.toList(entry.get(2)).get(2)));
     return new GroupLayout(
-        (int) Replies.toLong(entry.get(0)), (int) Replies.toLong(entry.get(1)), members);
+        (int) Replies.toLong(entry.get(0)), (int) Replies.toLong(entry.get(1)), groupId, members);
   }
 
-  /** Returns a key in this slot range. */
-  byte[] findKeyInRange() {
-    for (int suffix = 0; ; suffix++) {
-      byte[] key = Arguments.encode("rejoindb-probe-" + suffix);
-      int slot = HashSlots.computeSlot(key);
-      if (slot >= firstSlot && slot <= lastSlot) {
-        return key;
-      }
+  private static int parseGroupId(String nodeId) {
+    var matcher = MEMBER_NAME.matcher(new String(HexFormat.of().parseHex(nodeId), UTF_8));
+    if (!matcher.matches()) {
+      throw new RespProtocolException("CLUSTER SLOTS has the invalid node id " + nodeId);
     }
+    return Integer.parseInt(matcher.group(1));
+  }
+
+  /** Parses {@code OTHERGROUP group first-slot last-slot address...}. */
+  static GroupLayout parseRedirect(Reply.SimpleError redirect) {
+    List<String> words = List.of(redirect.message().split(" ", -1));
+    return new GroupLayout(
+        Objects.checkIndex(Integer.parseInt(words.get(2)), HashSlots.SLOT_COUNT),
+        Objects.checkIndex(Integer.parseInt(words.get(3)), HashSlots.SLOT_COUNT),
+        Integer.parseInt(words.get(1)),
+        words.stream().skip(4).map(ServerAddress::parse).toList());
   }
 }

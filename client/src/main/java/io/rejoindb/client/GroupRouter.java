@@ -24,12 +24,12 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   final TokenGenerator tokenGenerator = new TokenGenerator();
   final LoadShedder shedder;
+  final SlotRouter slotRouter;
 
   private final IoContext context;
   private final int groupId;
   private final GroupRefresher refresher;
-  private final GroupLayout layout;
-  private final TopologyLoader topologyLoader;
+
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
   private final CallQueue inBackoff;
@@ -44,15 +44,13 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   GroupRouter(
       IoContext context,
-      int groupId,
       int groupCount,
       GroupLayout layout,
-      TopologyLoader topologyLoader,
+      SlotRouter slotRouter,
       LoadShedder shedder) {
     this.context = context;
-    this.groupId = groupId;
-    this.layout = layout;
-    this.topologyLoader = topologyLoader;
+    this.groupId = layout.groupId();
+    this.slotRouter = slotRouter;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
     this.refresher = new GroupRefresher(context.identity(), connections, groupCount);
     this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
@@ -198,7 +196,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private void startSearch() {
     if (search == null) {
-      search = new LeaderSearch(context, groupId, layout.findKeyInRange(), leader, this);
+      search = new LeaderSearch(context, groupId, leader, this);
       search.start(members, connections.findStandbyConnection(leader));
     }
   }
@@ -231,9 +229,13 @@ final class GroupRouter implements LeaderSearch.Listener {
       stopSearch();
     } else if (search != null && search.needsAddresses(nowNanos, 2 * probeDelayNanos)) {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
-      topologyLoader.requestLoad();
+      slotRouter.requestTopology();
     }
     return hasCalls || refresher.isStale() || shedder.isShedding();
+  }
+
+  void drainWaitingCalls(Consumer<Call<?>> consumer) {
+    awaitingLeader.drainTo(consumer);
   }
 
   void visitCalls(Consumer<Call<?>> visitor) {

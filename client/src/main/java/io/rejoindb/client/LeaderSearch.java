@@ -29,6 +29,9 @@ final class LeaderSearch {
     void onProbeFailed(Throwable cause);
   }
 
+  /** It has no key, so that it does not depend on the slots that the group owns. */
+  private static final byte[][] PROBE_REQUEST = Arguments.encodeAll("DBSIZE");
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -43,7 +46,7 @@ final class LeaderSearch {
 
   private final IoContext context;
   private final int groupId;
-  private final byte[][] probeRequest;
+
   private final Listener listener;
   private final long startNanos = System.nanoTime();
   private final Map<ServerAddress, Connection> connections = new HashMap<>();
@@ -56,16 +59,12 @@ final class LeaderSearch {
   private @Nullable ServerAddress lastHint;
   private boolean isStopped;
 
-  LeaderSearch(
-      IoContext context,
-      int groupId,
-      byte[] probeKey,
-      @Nullable ServerAddress suspect,
-      Listener listener) {
+  LeaderSearch(IoContext context, int groupId, @Nullable ServerAddress suspect, Listener listener) {
+
     this.suspect = suspect;
     this.context = context;
     this.groupId = groupId;
-    this.probeRequest = new Arguments("EXISTS").add(probeKey).toArray();
+
     this.listener = listener;
   }
 
@@ -150,7 +149,7 @@ final class LeaderSearch {
   }
 
   private void sendProbe(Connection connection) {
-    connection.send(Request.createInternal(probeRequest, reply -> onReply(connection, reply)));
+    connection.send(Request.createInternal(PROBE_REQUEST, reply -> onReply(connection, reply)));
   }
 
   private void onReply(Connection connection, Reply reply) {

@@ -14,12 +14,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A scripted member of a cluster with one group. */
+/** A scripted member of a cluster in which one group has all slots. */
 final class FakeServer implements AutoCloseable {
   /** A scripted reply that closes the connection instead. */
   static final Reply DISCONNECT = Reply.error("DISCONNECT");
@@ -34,6 +35,7 @@ final class FakeServer implements AutoCloseable {
   volatile List<FakeServer> members = List.of(this);
   volatile FakeServer leader = this;
   volatile FakeServer standby;
+  volatile int groupId;
   volatile String clusterId = "cluster";
 
   /** While set, data requests and probes get no reply. */
@@ -124,7 +126,7 @@ final class FakeServer implements AutoCloseable {
           standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
       case "CLIENT" -> Reply.OK;
       case "CLUSTER" -> describeSlots();
-      case "EXISTS" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();
+      case "DBSIZE" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();
       default -> {
         dataRequests.add(request);
         Reply scripted = script.poll();
@@ -144,7 +146,12 @@ final class FakeServer implements AutoCloseable {
     List<Reply> entry = new ArrayList<>(List.of(Reply.integer(0), Reply.integer(16383)));
     for (FakeServer member : members) {
       entry.add(
-          Reply.array(Reply.bulk("127.0.0.1"), Reply.integer(member.listener.getLocalPort())));
+          Reply.array(
+              Reply.bulk("127.0.0.1"),
+              Reply.integer(member.listener.getLocalPort()),
+              Reply.bulk(
+                  HexFormat.of()
+                      .formatHex(("orders-" + member.groupId + "-0\0\0").getBytes(ISO_8859_1)))));
     }
     return Reply.array(Reply.array(entry));
   }

@@ -79,10 +79,10 @@ class GroupRouterTest {
             new ProbeDelay(nowNanos));
     return new GroupRouter(
         context,
-        /* groupId= */ 0,
+
         /* groupCount= */ 1,
-        new GroupLayout(0, HashSlots.SLOT_COUNT - 1, List.of()),
-        new TopologyLoader(context, groups -> {}),
+        new GroupLayout(0, HashSlots.SLOT_COUNT - 1, /* groupId= */ 0, List.of()),
+        new SlotRouter(context, new TopologyLoader(context, groups -> {}), () -> shedder),
         shedder);
   }
 }

@@ -69,6 +69,46 @@ class RejoinClientTest {
   }
 
   @Test
+  void followsMovedSlotsToAnUnknownGroupWithTheTokenOfAnAmbiguousAttempt() throws IOException {
+    try (FakeServer added = new FakeServer()) {
+      first.script.add(Reply.error("UNKNOWNOUTCOME leadership was lost"));
+      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + added.getAddress()));
+
+      assertThat(client.execute(WRITE)).isOne();
+      assertThat(client.execute(READ)).isOne();
+
+      assertThat(first.dataRequests).hasSize(2);
+      assertThat(added.dataRequests).hasSize(2).first().isEqualTo(first.dataRequests.get(0));
+      assertThat(added.sessionRequests).containsOnly(List.of("RJ.SESSION", "cluster", "7"));
+    }
+  }
+
+  @Test
+  void findsTheNewOwnerAfterTheFormerGroupWasRemoved() throws IOException {
+    try (FakeServer added = new FakeServer();
+        RejoinClient idleClient = createBuilder().seeds(added.getAddress()).build()) {
+      added.groupId = 7;
+      added.members = listServers();
+      idleClient.execute(WRITE);
+      added.members = List.of(added);
+      for (FakeServer server : listServers()) {
+        server.close();
+      }
+
+      assertThat(idleClient.execute(WRITE)).isOne();
+      assertThat(added.sessionRequests).contains(List.of("RJ.SESSION", "cluster", "7"));
+    }
+  }
+
+  @Test
+  void failsOnlyTheCallThatGetsAMalformedGroupRedirect() {
+    first.script.add(Reply.error("OTHERGROUP 7 0 16384 127.0.0.1:1"));
+
+    assertThatThrownBy(() -> client.execute(WRITE)).isInstanceOf(ErrorReplyException.class);
+    assertThat(client.execute(WRITE)).isOne();
+  }
+
+  @Test
   void eachExecutionHasItsOwnToken() {
     List<CompletableFuture<Long>> results =
         IntStream.range(0, 2000).mapToObj(index -> client.submit(WRITE)).toList();
@@ -309,12 +349,12 @@ class RejoinClientTest {
     long startNanos = System.nanoTime();
     CompletableFuture<Long> result = client.submit(WRITE);
 
-    waitUntil(() -> second.countCommands("EXISTS") > 5 && third.countCommands("EXISTS") > 5);
+    waitUntil(() -> second.countCommands("DBSIZE") > 5 && third.countCommands("DBSIZE") > 5);
 
     // A lower bound, so a slow machine cannot fail it.
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofMillis(400));
-    assertThat(first.countCommands("EXISTS")).isZero();
+    assertThat(first.countCommands("DBSIZE")).isZero();
     assertThat(result).isNotDone();
   }
 

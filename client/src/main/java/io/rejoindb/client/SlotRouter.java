@@ -1,0 +1,75 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The router of each slot's presumed owner, for one I/O thread. */
+final class SlotRouter {
+  private final IoContext context;
+  private final TopologyLoader topologyLoader;
+  private final Supplier<LoadShedder> shedderFactory;
+  private final Map<Integer, GroupRouter> routersByGroup = new LinkedHashMap<>();
+  private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
+  private int groupCount;
+
+  SlotRouter(
+      IoContext context, TopologyLoader topologyLoader, Supplier<LoadShedder> shedderFactory) {
+    this.context = context;
+    this.topologyLoader = topologyLoader;
+    this.shedderFactory = shedderFactory;
+  }
+
+  Collection<GroupRouter> getRouters() {
+    return routersByGroup.values();
+  }
+
+  /** Any thread may call it after the first topology, and may get a former owner's shedder. */
+  LoadShedder getShedder(int slot) {
+    return routersBySlot[slot].shedder;
+  }
+
+  void route(Call<?> call) {
+    routersBySlot[call.slot].route(call);
+  }
+
+  void requestTopology() {
+    topologyLoader.requestLoad();
+  }
+
+  void setTopology(List<GroupLayout> ranges) {
+    groupCount = (int) ranges.stream().mapToInt(GroupLayout::groupId).distinct().count();
+    ranges.forEach(this::assignRange);
+    // A removed group never gets a leader again.
+    getRouters().forEach(router -> router.drainWaitingCalls(this::route));
+  }
+
+  /** Follows an {@code OTHERGROUP} reply to {@code call}. */
+  void redirect(Call<?> call, Reply.SimpleError redirect) {
+    try {
+      assignRange(GroupLayout.parseRedirect(redirect));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+      call.fail(new ErrorReplyException(redirect));
+      return;
+    }
+    if (call.getFailedAttemptCount() <= GroupRouter.IMMEDIATE_RETRY_COUNT) {
+      route(call);
+    } else {
+      routersBySlot[call.slot].retryAfterBackoff(call);
+    }
+  }
+
+  private void assignRange(GroupLayout range) {
+    GroupRouter router =
+        routersByGroup.computeIfAbsent(
+            range.groupId(),
+            id -> new GroupRouter(context, groupCount, range, this, shedderFactory.get()));
+    router.addMembers(range.members());
+    Arrays.fill(routersBySlot, range.firstSlot(), range.lastSlot() + 1, router);
+  }
+}
