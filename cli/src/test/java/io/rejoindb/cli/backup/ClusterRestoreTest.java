@@ -21,6 +21,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
@@ -155,7 +156,8 @@ class ClusterRestoreTest {
     try (var store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, "store")) {
       var keyspace =
           new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
-      keyspace.putString(new byte[] {'k'}, null, new byte[] {'v'}, StoredRecord.NO_EXPIRY);
+      StringWrites.putString(
+          keyspace, new byte[] {'k'}, null, new byte[] {'v'}, StoredRecord.NO_EXPIRY);
       store.apply(List.of(new DataEntry(POSITION, keyspace.sealEntry())));
       store.checkpoint(directory);
     }

@@ -4,6 +4,7 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 
@@ -40,7 +41,7 @@ final class CounterCommands {
     StoredRecord current = keyspace.findString(arguments.getKey());
     long value = current == null ? 0 : Numbers.requireLong(current.copyString());
     long sum = Numbers.addExactly(value, increment);
-    keyspace.updateString(arguments.getKey(), current, Numbers.formatLong(sum));
+    StringWrites.updateString(keyspace, arguments.getKey(), current, Numbers.formatLong(sum));
     return Reply.integer(sum);
   }
 
@@ -52,7 +53,7 @@ final class CounterCommands {
             : ExtendedFloat.parse(keyspace, current.copyString(), FLOAT_ERROR);
     byte[] sum =
         value.addAndFormat(ExtendedFloat.parse(keyspace, arguments.getBytes(2), FLOAT_ERROR));
-    keyspace.updateString(arguments.getKey(), current, sum);
+    StringWrites.updateString(keyspace, arguments.getKey(), current, sum);
     return Reply.bulk(sum);
   }
 }

@@ -5,6 +5,7 @@ import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.RecordCopies;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
@@ -91,7 +92,7 @@ final class KeyCommands {
     byte[] targetKey = arguments.getBytes(2);
     if (!Arrays.equals(arguments.getKey(), targetKey)) {
       keyspace.deleteRecord(keyspace.peekRecord(targetKey));
-      keyspace.moveRecord(source, targetKey);
+      RecordCopies.moveRecord(keyspace, source, targetKey);
     }
     return Reply.OK;
   }
@@ -100,7 +101,7 @@ final class KeyCommands {
     StoredRecord source = requireSource(keyspace, arguments);
     boolean isFree = keyspace.peekRecord(arguments.getBytes(2)) == null;
     if (isFree) {
-      keyspace.moveRecord(source, arguments.getBytes(2));
+      RecordCopies.moveRecord(keyspace, source, arguments.getBytes(2));
     }
     return Replies.ofBoolean(isFree);
   }
@@ -136,7 +137,7 @@ final class KeyCommands {
       return Replies.ofBoolean(false);
     }
     keyspace.deleteRecord(target);
-    keyspace.copyRecord(source, targetKey);
+    RecordCopies.copyRecord(keyspace, source, targetKey);
     return Replies.ofBoolean(true);
   }
 

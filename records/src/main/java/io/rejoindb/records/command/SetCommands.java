@@ -4,6 +4,7 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
 import java.util.List;
@@ -42,7 +43,8 @@ final class SetCommands {
     boolean isConditionMet = options.isConditionMet(keyspace, current);
     Reply oldValue = options.hasGet() ? ValueReplies.readString(keyspace, current) : null;
     if (isConditionMet) {
-      keyspace.putString(key, current, arguments.getBytes(2), options.getExpiryTime(current));
+      StringWrites.putString(
+          keyspace, key, current, arguments.getBytes(2), options.getExpiryTime(current));
     }
     if (oldValue != null) {
       return oldValue;
@@ -54,7 +56,8 @@ final class SetCommands {
     return (keyspace, arguments) -> {
       byte[] key = arguments.getKey();
       long expiryTime = unit.parsePositiveTime(keyspace, arguments, 2);
-      keyspace.putString(key, keyspace.peekRecord(key), arguments.getBytes(3), expiryTime);
+      StringWrites.putString(
+          keyspace, key, keyspace.peekRecord(key), arguments.getBytes(3), expiryTime);
       return Reply.OK;
     };
   }
@@ -62,7 +65,8 @@ final class SetCommands {
   private static Reply executeGetset(KeyspaceWriter keyspace, Arguments arguments) {
     StoredRecord current = keyspace.peekString(arguments.getKey());
     Reply oldValue = ValueReplies.readString(keyspace, current);
-    keyspace.putString(arguments.getKey(), current, arguments.getBytes(2), StoredRecord.NO_EXPIRY);
+    StringWrites.putString(
+        keyspace, arguments.getKey(), current, arguments.getBytes(2), StoredRecord.NO_EXPIRY);
     return oldValue;
   }
 
@@ -97,8 +101,12 @@ final class SetCommands {
     arguments.checkPairs(1);
     for (int index = 1; index < arguments.getCount(); index += 2) {
       byte[] key = arguments.getBytes(index);
-      keyspace.putString(
-          key, keyspace.peekRecord(key), arguments.getBytes(index + 1), StoredRecord.NO_EXPIRY);
+      StringWrites.putString(
+          keyspace,
+          key,
+          keyspace.peekRecord(key),
+          arguments.getBytes(index + 1),
+          StoredRecord.NO_EXPIRY);
     }
     return Reply.OK;
   }
@@ -133,8 +141,8 @@ final class SetCommands {
     for (int index = 2; index < endIndex; index += 2) {
       byte[] key = arguments.getBytes(index);
       StoredRecord current = keyspace.peekRecord(key);
-      keyspace.putString(
-          key, current, arguments.getBytes(index + 1), options.getExpiryTime(current));
+      StringWrites.putString(
+          keyspace, key, current, arguments.getBytes(index + 1), options.getExpiryTime(current));
     }
     return Replies.ofBoolean(true);
   }

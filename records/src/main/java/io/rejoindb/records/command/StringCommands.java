@@ -6,6 +6,7 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordLimits;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
 import java.util.List;
@@ -62,8 +63,8 @@ final class StringCommands {
   private static Reply executeAppend(KeyspaceWriter keyspace, Arguments arguments) {
     StoredRecord current = keyspace.peekString(arguments.getKey());
     return Reply.integer(
-        keyspace.writeRange(
-            arguments.getKey(), current, getLength(current), arguments.getBytes(2)));
+        StringWrites.writeRange(
+            keyspace, arguments.getKey(), current, getLength(current), arguments.getBytes(2)));
   }
 
   private static Reply executeSetrange(KeyspaceWriter keyspace, Arguments arguments) {
@@ -76,7 +77,7 @@ final class StringCommands {
     return Reply.integer(
         part.length == 0
             ? getLength(current)
-            : keyspace.writeRange(arguments.getKey(), current, offset, part));
+            : StringWrites.writeRange(keyspace, arguments.getKey(), current, offset, part));
   }
 
   private static Reply executeGetbit(KeyspaceReader keyspace, Arguments arguments) {
@@ -99,7 +100,8 @@ final class StringCommands {
     boolean wasSet = (oldByte & getBitMask(offset)) != 0;
     byte newByte = wasSet == (bit == 1) ? oldByte : (byte) (oldByte ^ getBitMask(offset));
     if (newByte != oldByte || byteIndex >= getLength(current)) {
-      keyspace.writeRange(arguments.getKey(), current, byteIndex, new byte[] {newByte});
+      StringWrites.writeRange(
+          keyspace, arguments.getKey(), current, byteIndex, new byte[] {newByte});
     }
     return Replies.ofBoolean(wasSet);
   }

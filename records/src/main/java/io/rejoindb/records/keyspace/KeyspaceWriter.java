@@ -1,27 +1,18 @@
 package io.rejoindb.records.keyspace;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.GroupState;
-import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * wrote, and collects the effects of commands for the next log entry. Confined to one thread.
  */
 public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
-  /** Up to this many field rows are deleted one by one: range tombstones slow RocksDB's reads. */
-  private static final int MAX_POINT_DELETION_COUNT = 256;
-
-  /** A change of up to this size to a value in chunks is always made in place. */
-  private static final int MAX_IN_PLACE_BYTES = 512 << 10;
 
   /** The agreed time may step forward, so no wait for an expiry is longer than this. */
   private static final long MAX_EXPIRY_WAIT_MILLIS = 1000;
@@ -218,58 +204,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return creationLog;
   }
 
-  /**
-   * Stores a string.
-   *
-   * @param current the key's present record, of any type, or null if it has none
-   */
-  public void putString(byte[] key, @Nullable StoredRecord current, byte[] value, long expiryTime) {
-    RecordLimits.checkValueLength(value.length);
-    if (isInPast(expiryTime)) {
-      deleteRecord(current);
-      return;
-    }
-    RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
-    deleteDependentRows(current);
-    if (ChunkedValue.isLarge(value.length) && canWriteChunks()) {
-      byte[] body = chunks.writeValue(RowKeys.getSlot(rowKey), value).encode();
-      putRecordRow(rowKey, current, StoredRecord.CHUNKED_STRING, expiryTime, body);
-    } else {
-      putRecordRow(rowKey, current, StoredRecord.STRING, expiryTime, value);
-    }
-  }
-
-  /** Stores a string with the expiry time of {@code current}. */
-  public void updateString(byte[] key, @Nullable StoredRecord current, byte[] value) {
-    putString(
-        key, current, value, current == null ? StoredRecord.NO_EXPIRY : current.getExpiryTime());
-  }
-
-  /**
-   * Overwrites or extends a string, fills a gap with zeros, and returns the new length.
-   *
-   * @param current the key's present string, which needs no value, or null if it has none
-   */
-  public int writeRange(byte[] key, @Nullable StoredRecord current, long offset, byte[] part) {
-    RecordLimits.checkValueLength(offset + part.length);
-    int length = Math.max(current == null ? 0 : current.getLength(), (int) offset + part.length);
-    // A new value can be staged, so it is worth rewriting up to twice the bytes that change.
-    long changedBytes =
-        offset + part.length - Math.min(offset, current == null ? 0 : current.getLength());
-    if (current != null
-        && current.isChunked()
-        && changedBytes <= Math.max(MAX_IN_PLACE_BYTES, length / 2)) {
-      byte[] body = chunks.writeRange(current.getChunkedValue(), (int) offset, part).encode();
-      putRecordRow(current.rowKey(), current, current.getEncoding(), current.getExpiryTime(), body);
-    } else {
-      countWork(length);
-      byte[] value = current == null ? new byte[length] : Arrays.copyOf(readValue(current), length);
-      System.arraycopy(part, 0, value, (int) offset, part.length);
-      updateString(key, current, value);
-    }
-    return length;
-  }
-
   /** Opens the hash at {@code key}, empty if there is none, and throws if it is a string. */
   public HashEditor editHash(byte[] key) {
     RowKey rowKey = RowKeys.forRecord(key);
@@ -285,44 +219,12 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     }
   }
 
-  /** Moves {@code source} to {@code key}, which is in the same slot and has no record. */
-  public void moveRecord(StoredRecord source, byte[] key) {
-    if (source.hasValueId()) {
-      overlay.addAnnotation(
-          new EntryAnnotation(EntryAnnotation.Kind.RENAMED, source.getValueId(), source.getKey()));
-    }
-    deleteRecordRow(source);
-    copyRecordRow(source, key);
-  }
-
-  /** Copies {@code source} to {@code key}, which has no record. */
-  public void copyRecord(StoredRecord source, byte[] key) {
-    if (source.isChunked()) {
-      putString(key, null, readRange(source, 0, source.getLength()), source.getExpiryTime());
-      return;
-    }
-    if (source.getEncoding() != StoredRecord.LARGE_HASH) {
-      copyRecordRow(source, key);
-      return;
-    }
-    HashEditor copy = editHash(key);
-    HashReader original = openHash(source);
-    long cursor = 0;
-    do {
-      HashReader.Page page = original.readPage(cursor, Long.MAX_VALUE, ChunkedValue.CHUNK_BYTES);
-      page.fields().forEach(field -> copy.putField(field.name(), field.value()));
-      cursor = page.nextCursor();
-    } while (cursor != 0);
-    copy.save();
-    setExpiryTime(requireNonNull(peekRecord(key)), source.getExpiryTime());
-  }
-
   /** Deletes {@code record} unless it is null, and returns whether it did. */
   public boolean deleteRecord(@Nullable StoredRecord record) {
     if (record == null) {
       return false;
     }
-    deleteDependentRows(record);
+    DependentRows.deleteRows(this, record);
     deleteRecordRow(record);
     return true;
   }
@@ -409,64 +311,13 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     checkWrittenBytes();
   }
 
-  private byte[] readValue(StoredRecord string) {
-    return string.isChunked()
-        ? string.getChunkedValue().readRange(overlay, 0, string.getLength())
-        : string.copyBody();
-  }
-
   private void checkWrittenBytes() {
     if (overlay.getOpenBytes() - requestStartBytes > RecordLimits.MAX_WRITTEN_BYTES) {
       throw RecordLimits.createWriteLimitError();
     }
   }
 
-  private boolean isInPast(long expiryTime) {
+  boolean isInPast(long expiryTime) {
     return expiryTime != StoredRecord.NO_EXPIRY && expiryTime <= metadata.clockMillis;
-  }
-
-  private void copyRecordRow(StoredRecord source, byte[] key) {
-    putRecordRow(
-        RowKeys.forRecord(key),
-        null,
-        source.getEncoding(),
-        source.getExpiryTime(),
-        source.copyBody());
-  }
-
-  /** Deletes the chunks and fields of {@code record}. */
-  private void deleteDependentRows(@Nullable StoredRecord record) {
-    if (record != null && record.isChunked()) {
-      chunks.deleteValue(record.getChunkedValue());
-    } else if (record != null && record.getEncoding() == StoredRecord.LARGE_HASH) {
-      if (record.getLargeHashChunkCount() > 0) {
-        RowRange references =
-            RowRange.ofPrefix(RowKeys.forChunkedField(record.getFieldPrefix()).bytes());
-        mapRows(
-                references,
-                row -> ChunkedValue.decode(record.getSlot(), ByteBuffer.wrap(row.getValue())))
-            .forEach(chunks::deleteValue);
-        deleteFieldRows(record, references);
-      }
-      deleteFieldRows(record, RowRange.ofPrefix(record.getFieldPrefix()));
-    }
-  }
-
-  private void deleteFieldRows(StoredRecord hash, RowRange range) {
-    if (hash.getLargeHashFieldCount() > MAX_POINT_DELETION_COUNT) {
-      overlay.deleteUnreachableRows(range);
-    } else {
-      mapRows(range, RowCursor::getKey).forEach(this::deleteRow);
-    }
-  }
-
-  private <T> List<T> mapRows(RowRange range, Function<RowCursor, T> mapper) {
-    List<T> results = new ArrayList<>();
-    try (RowCursor rows = overlay.openCursor(range, ScanOrder.ASCENDING)) {
-      while (rows.advance()) {
-        results.add(mapper.apply(rows));
-      }
-    }
-    return results;
   }
 }

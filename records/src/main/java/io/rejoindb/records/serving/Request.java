@@ -1,13 +1,10 @@
 package io.rejoindb.records.serving;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.ChunkedValue;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LargeValue;
@@ -21,7 +18,6 @@ import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,10 +32,6 @@ public final class Request {
   /** The slot of a request that has no key. */
   public static final int NO_SLOT = -1;
 
-  private static final byte[][] NO_ARGUMENTS = {};
-  private static final Command RELEASED_COMMAND = Command.createInternal(_ -> Reply.NULL);
-  private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
-  private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** How a request ended. */
@@ -60,11 +52,7 @@ public final class Request {
   private final boolean isWrite;
 
   // Dropped on release, because a batch refers to its requests until all of them are done.
-  private Command command;
-  private byte[][] arguments;
-  private List<LargeValue> largeValues;
-  private @Nullable WatchSet watchSet;
-  private List<Request> queuedRequests = List.of();
+  private RequestBody body;
 
   private boolean isLoopTask;
 
@@ -82,14 +70,11 @@ public final class Request {
   /** Is set if the request was released while in flight, and is then released on completion. */
   private volatile @Nullable Reservation abandonedReservation;
 
-  private Request(
-      Command command, byte[][] arguments, int slot, long sizeBytes, List<LargeValue> largeValues) {
-    this.command = command;
-    this.arguments = arguments;
+  private Request(RequestBody body, int slot, long sizeBytes) {
+    this.body = body;
     this.slot = slot;
     this.sizeBytes = sizeBytes;
-    this.largeValues = largeValues;
-    isWrite = command.isWrite();
+    isWrite = body.command().isWrite();
   }
 
   /**
@@ -106,7 +91,8 @@ public final class Request {
                 .map(value -> new LargeValue(slot, value))
                 .toList()
             : List.of();
-    return new Request(command, arguments, slot, sizeBytes, largeValues);
+    return new Request(
+        new RequestBody(command, arguments, largeValues, List.of(), null), slot, sizeBytes);
   }
 
   /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
@@ -121,28 +107,16 @@ public final class Request {
     return of(command, arguments, slot);
   }
 
-  /**
-   * Creates the request for {@code EXEC}. It replies an array with the reply of each of {@code
-   * queued}, or the null array if a key of {@code watchSet} has changed.
-   */
+  /** Creates the request for {@code EXEC}; see {@link RequestBody#createTransaction}. */
   public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
     int slot = queued.isEmpty() ? NO_SLOT : queued.getFirst().slot;
     long sizeBytes = REQUEST_OVERHEAD_BYTES;
-    List<LargeValue> largeValues = new ArrayList<>();
     for (Request request : queued) {
-      largeValues.addAll(request.largeValues);
       slot = request.slot == slot ? slot : NO_SLOT;
       sizeBytes += request.sizeBytes;
     }
-    Command command =
-        Command.createInternal(keyspace ->
-            watchSet != null && watchSet.hasChanged(keyspace)
-                ? Reply.NULL_ARRAY
-                : Reply.array(queued.stream().map(each -> each.run(keyspace)).toList()));
-    Request request = new Request(command, NO_ARGUMENTS, slot, sizeBytes, largeValues);
-    request.queuedRequests = queued;
-    request.watchSet = watchSet;
-    return request;
+    List<RequestBody> bodies = queued.stream().map(request -> request.body).toList();
+    return new Request(RequestBody.createTransaction(bodies, watchSet), slot, sizeBytes);
   }
 
   /**
@@ -154,7 +128,7 @@ public final class Request {
           task.run();
           return Reply.OK;
         });
-    Request request = of(command, NO_ARGUMENTS, NO_SLOT);
+    Request request = of(command, RequestBody.NO_ARGUMENTS, NO_SLOT);
     request.isLoopTask = true;
     return request;
   }
@@ -163,7 +137,7 @@ public final class Request {
   static Request createLookup(byte[] key) {
     return of(
         Command.createInternal(keyspace -> Reply.integer(keyspace.getVersion(key))),
-        NO_ARGUMENTS,
+        RequestBody.NO_ARGUMENTS,
         HashSlots.computeSlot(key));
   }
 
@@ -181,28 +155,14 @@ public final class Request {
     return sizeBytes;
   }
 
-  /**
-   * Returns the commands with which a client sends this request: one, or those from {@code MULTI}
-   * to {@code EXEC}. The list is empty if the request uses a watch set, which no other process has.
-   */
+  /** See {@link RequestBody#listCommands}. */
   public List<byte[][]> listCommands() {
-    if (arguments.length > 0 && command.equals(CommandTable.find(arguments[0]))) {
-      return List.<byte[][]>of(arguments);
-    }
-    List<byte[][]> commands = new ArrayList<>();
-    if (watchSet == null && !queuedRequests.isEmpty()) {
-      commands.add(MULTI);
-      queuedRequests.forEach(queued -> commands.add(queued.arguments));
-      commands.add(EXEC);
-    }
-    return commands;
+    return body.listCommands();
   }
 
-  /** Returns the name and arguments of the command, or of each command of a transaction. */
+  /** See {@link RequestBody#listArguments}. */
   public List<byte[][]> listArguments() {
-    return arguments.length > 0
-        ? List.<byte[][]>of(arguments)
-        : queuedRequests.stream().map(queued -> queued.arguments).toList();
+    return body.listArguments();
   }
 
   public boolean isDone() {
@@ -270,11 +230,7 @@ public final class Request {
       return;
     }
     discardReply();
-    command = RELEASED_COMMAND;
-    arguments = NO_ARGUMENTS;
-    largeValues = List.of();
-    queuedRequests = List.of();
-    watchSet = null;
+    body = RequestBody.EMPTY;
     reservation.release();
   }
 
@@ -292,23 +248,22 @@ public final class Request {
    * Returns an action that reads what the request would. It is valid even after {@link #release}.
    */
   Consumer<KeyspaceWriter> createDryRun() {
-    Command dryCommand = isLoopTask ? RELEASED_COMMAND : command;
-    byte[][] dryArguments = arguments;
+    RequestBody dryBody = isLoopTask ? RequestBody.EMPTY : body;
     return keyspace -> {
       keyspace.beginRequest(null);
-      runCommand(dryCommand, dryArguments, keyspace);
+      dryBody.execute(keyspace);
     };
   }
 
   /** Returns the row of the first key, or null if the command has no key of its own. */
   @Nullable RowKey findFirstRecordKey() {
-    int index = command.getKeyPositions().first();
-    return index == 0 ? null : RowKeys.forRecord(slot, arguments[index]);
+    byte[] key = body.findFirstKey();
+    return key == null ? null : RowKeys.forRecord(slot, key);
   }
 
   /** Returns the slots whose records the request may read or change. */
   BitSet listSlots() {
-    BitSet slots = watchSet == null ? new BitSet() : watchSet.listSlots();
+    BitSet slots = body.watchSet() == null ? new BitSet() : body.watchSet().listSlots();
     if (slot == NO_SLOT) {
       slots.set(0, HashSlots.SLOT_COUNT);
     } else {
@@ -319,12 +274,12 @@ public final class Request {
 
   /** Returns whether this is an {@code EXEC} whose {@code WATCH} this process has executed. */
   boolean hasLocalWatch() {
-    return watchSet != null && watchSet.isStarted();
+    return body.watchSet() != null && body.watchSet().isStarted();
   }
 
   /** Returns the arguments to stage before the request is executed. */
   List<LargeValue> getLargeValues() {
-    return largeValues;
+    return body.largeValues();
   }
 
   /** Returns whether the connection has closed during the flight. Any thread may call it. */
@@ -344,7 +299,7 @@ public final class Request {
     reply = findEarlierRefusal();
     keyspace.beginRequest(resources);
     if (sequence == null || resources == null) {
-      reply = run(keyspace);
+      reply = body.execute(keyspace);
     } else if (reply != null) {
       resources.release();
     } else if (sequence.isBehindDeferral(number) || (!isWrite && abandonedReservation != null)) {
@@ -358,7 +313,7 @@ public final class Request {
       KeyspaceReader keyspace, RequestSequence owner, ReplyResources replyResources) {
     replyResources.reset();
     try {
-      reply = run(keyspace);
+      reply = body.execute(keyspace);
       replyResources.finishReply(reply);
       if (RequestSequence.isNotApplied(reply)) {
         markRefused(reply);
@@ -375,8 +330,7 @@ public final class Request {
 
   /** Tells {@code listener} of the last {@link #execute}, if that has run a client's write. */
   void reportExecution(ExecutionListener listener, boolean isSnapshotRead) {
-    byte[][] firstCommand =
-        queuedRequests.isEmpty() ? arguments : queuedRequests.getFirst().arguments;
+    byte[][] firstCommand = body.getFirstCommand();
     if (isWrite
         && firstCommand.length > 0
         && reply != null
@@ -462,18 +416,6 @@ public final class Request {
     reply = null;
     if (resources != null) {
       resources.release();
-    }
-  }
-
-  private Reply run(KeyspaceReader keyspace) {
-    return runCommand(command, arguments, keyspace);
-  }
-
-  private static Reply runCommand(Command command, byte[][] arguments, KeyspaceReader keyspace) {
-    try {
-      return command.execute(keyspace, arguments);
-    } catch (CommandException failure) {
-      return failure.toReply();
     }
   }
 

@@ -53,7 +53,7 @@ class UnchunkedValueTest {
     assertThat(findRecord().copyString()).isEqualTo(value);
 
     value[5]++;
-    keyspace.writeRange(KEY, findRecord(), 5, new byte[] {value[5]});
+    StringWrites.writeRange(keyspace, KEY, findRecord(), 5, new byte[] {value[5]});
     assertThat(findRecord().isChunked()).isTrue();
     assertThat(findRecord().copyString()).isEqualTo(value);
   }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
-import io.rejoindb.records.serving.ForwardedRequest;
 import io.rejoindb.records.serving.ForwardingStream;
 import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.Reply;
@@ -14,7 +13,6 @@ import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,9 +23,9 @@ import org.slf4j.LoggerFactory;
  * as the limits allow, and stops reading from the socket while received requests have to wait.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter
-    implements RequestRouter.Connection<Exchange>, ForwardingStream.Client {
+    implements RequestRouter.Connection<Exchange> {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-  private static final long MOVE_TIMEOUT_MILLIS = 100;
+
   private static final int MAX_BATCH_COMMAND_COUNT = 64;
 
   private final FrontendContext context;
@@ -41,13 +39,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final PipelineRefusal pipelineRefusal;
   private final StallMonitor stallMonitor;
   private final BulkDetector bulkDetector;
+  private final LoopSelector loopSelector;
+  private final ForwardingClient forwarding;
 
   private volatile ConnectionLoop loop;
   private RequestRouter<Exchange> router;
-  private @Nullable ScheduledFuture<?> moveTimer;
+
   private long receivedBytes;
   private long lastProgressNanos;
-  private boolean hasReceivedCommand;
+
   private boolean hasInputEnded;
   private boolean isAdvancing;
   private boolean isAdvanceRequested;
@@ -71,7 +71,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         new ReplyWriter(channel, client, output, pipelineRefusal::withholdReply, this::advance);
     stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
+    forwarding = new ForwardingClient(client, this::abort);
     router = createRouter();
+    loopSelector =
+        new LoopSelector(
+            client, bulkDetector, () -> pipelineRefusal.isActive() || router.isRefusing());
   }
 
   @Override
@@ -152,21 +156,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public @Nullable ForwardingStream findForwardingStream() {
-    return client.followsStandby ? null : context.handover().findStream(this);
+    return forwarding.findStream();
   }
 
-  @Override
-  public ForwardedRequest.@Nullable ClientAttributes findAttributes() {
-    return client.role == null
-        ? null
-        : new ForwardedRequest.ClientAttributes(
-            client.role,
-            client.sessionCheck.findWatermark(),
-            client.sequence.hasIndependentWrites());
-  }
-
-  @Override
-  public void abort() {
+  private void abort() {
     if (!isClosed) {
       loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_ABORTED, 1);
       Channels.closeAtOnce(channel);
@@ -183,7 +176,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
-    } else if (reader.hasInput() || bulkDetector.isBulk() || findMoveTarget() != null) {
+    } else if (reader.hasInput()
+        || bulkDetector.isBulk()
+        || loopSelector.findMoveTarget(loop) != null) {
       // An idle connection moves now. Those to a standby would otherwise all move in the handover.
       bulkDetector.finishPass(0, loop.getNanos());
       advance();
@@ -275,12 +270,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       channel.close();
       return;
     }
-    ConnectionLoop target = findMoveTarget();
+    ConnectionLoop target = loopSelector.findMoveTarget(loop);
     if (target != null && writer.isIdle() && router.isIdle()) {
       moveToLoop(target);
-    } else if (target != null && !output.isEmpty() && moveTimer == null) {
-      moveTimer =
-          channel.eventLoop().schedule(this::advance, MOVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (target != null && !output.isEmpty()) {
+      loopSelector.startMoveTimer(loop, this::advance);
     } else if (router.isIdle() && reader.isBetweenRequests() && writer.shrinkQueue()) {
       // That replaces the router, whose queues have grown as well.
       moveToLoop(loop);
@@ -290,7 +284,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   /** Decodes requests as far as the limits allow, and returns whether there was one. */
   private boolean readRequests() {
     boolean hasRead = false;
-    while (reader.hasInput() && !isPausedForMove() && readBatch()) {
+    while (reader.hasInput() && !loopSelector.isPausedForMove(loop) && readBatch()) {
       hasRead = true;
     }
     return hasRead;
@@ -312,7 +306,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       startExchange(exchange);
     }
     if (commandCount > 0) {
-      hasReceivedCommand = true;
+      loopSelector.recordCommand();
       loop.getMetrics().addCount(FrontendCounter.COMMANDS, commandCount);
       context.loops().recordCommands(loop, commandCount, startNanos);
     }
@@ -360,32 +354,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** A connection stays where it is until it has authenticated, and while a refusal lasts. */
-  private @Nullable ConnectionLoop findMoveTarget() {
-    ConnectionLoop target =
-        bulkDetector.isBulk()
-            ? context.loops().chooseBulkLoop(client.id)
-            : context.loops().chooseLoop(client.id);
-    return !target.equals(loop)
-            && (hasReceivedCommand || bulkDetector.isBulk())
-            && client.role != null
-            && !pipelineRefusal.isActive()
-            && !router.isRefusing()
-        ? target
-        : null;
-  }
-
-  /** The pause ends if the client takes no replies: it may be blocked in sending a pipeline. */
-  private boolean isPausedForMove() {
-    return findMoveTarget() != null
-        && (moveTimer == null || moveTimer.getDelay(TimeUnit.NANOSECONDS) > 0);
-  }
-
   private void moveToLoop(ConnectionLoop target) {
-    if (moveTimer != null) {
-      moveTimer.cancel(false);
-      moveTimer = null;
-    }
+    loopSelector.cancelMoveTimer();
     pipelineRefusal.cancelCheck();
     isMoving = true;
     channel.config().setAutoRead(false);
