@@ -110,14 +110,12 @@ final class GroupConnections {
   void closeStaleConnections(long nowNanos) {
     for (Connection connection : List.copyOf(openConnections)) {
       long silenceNanos = connection.getSilenceNanos(nowNanos);
-      boolean isStandby = standbyConnections.containsValue(connection);
-      boolean isAwaited =
-          leaderConnections.containsValue(connection) || (isStandby && !connection.isEstablished());
+      boolean isCurrent =
+          leaderConnections.containsValue(connection) || standbyConnections.containsValue(connection);
       boolean isStale =
-          isAwaited
+          isCurrent
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
-              : silenceNanos > ProbeDelay.MIN_NANOS
-                  || (connection.getPendingCount() == 0 && !isStandby);
+              : silenceNanos > ProbeDelay.MIN_NANOS || connection.getPendingCount() == 0;
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
       }

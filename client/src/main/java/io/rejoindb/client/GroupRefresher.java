@@ -17,7 +17,7 @@ final class GroupRefresher {
   private final ClusterIdentity identity;
   private final GroupConnections connections;
   private final long maxDelayNanos;
-  private long lastRefreshNanos;
+  private long lastCallNanos = System.nanoTime();
   private long deadlineNanos;
   private boolean isStale;
 
@@ -25,7 +25,6 @@ final class GroupRefresher {
     this.identity = identity;
     this.connections = connections;
     this.maxDelayNanos = Math.max(MIN_DELAY_NANOS, groupCount * DELAY_NANOS_PER_GROUP);
-    this.lastRefreshNanos = System.nanoTime() - maxDelayNanos;
   }
 
   /** Returns whether a call has succeeded since the last refresh. */
@@ -40,8 +39,11 @@ final class GroupRefresher {
     }
   }
 
+  /** Refreshes now, unless two more calls at the present interval would precede the deadline. */
   void onCallSent(Connection connection, long callStartNanos) {
-    if (isStale && callStartNanos - lastRefreshNanos >= maxDelayNanos / 2) {
+    long intervalNanos = callStartNanos - lastCallNanos;
+    lastCallNanos = callStartNanos;
+    if (isStale && deadlineNanos - callStartNanos <= 2 * intervalNanos) {
       sendRequests(connection);
     }
   }
@@ -55,7 +57,6 @@ final class GroupRefresher {
 
   private void sendRequests(Connection connection) {
     isStale = false;
-    lastRefreshNanos = System.nanoTime();
     connection.send(
         Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark));
     connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));

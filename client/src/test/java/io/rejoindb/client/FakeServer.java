@@ -1,5 +1,7 @@
 package io.rejoindb.client;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -28,6 +30,9 @@ final class FakeServer implements AutoCloseable {
   final List<List<String>> dataRequests = new CopyOnWriteArrayList<>();
   final List<List<String>> sessionRequests = new CopyOnWriteArrayList<>();
   private final List<String> commandNames = new CopyOnWriteArrayList<>();
+
+  /** The connections that have sent {@code RJ.STANDBY}. */
+  final Set<Socket> standbySockets = ConcurrentHashMap.newKeySet();
 
   /** Replies to the next data requests. When it is empty, the leader replies 1. */
   final Queue<Reply> script = new ConcurrentLinkedQueue<>();
@@ -92,7 +97,11 @@ final class FakeServer implements AutoCloseable {
       while (in.clear().writeBytes(socket.getInputStream(), 1 << 16) > 0 && !listener.isClosed()) {
         ByteBuf out = Unpooled.buffer();
         for (byte[][] request; (request = decoder.decode(in)) != null; ) {
-          Reply reply = answer(Arrays.stream(request).map(b -> new String(b, ISO_8859_1)).toList());
+          List<String> words = Arrays.stream(request).map(b -> new String(b, ISO_8859_1)).toList();
+          if (words.get(0).equals("RJ.STANDBY")) {
+            standbySockets.add(socket);
+          }
+          Reply reply = answer(words);
           if (DISCONNECT.equals(reply)) {
             return;
           }

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.net.Socket;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -211,6 +212,35 @@ class RejoinClientTest {
     assertThat(client.execute(WRITE)).isOne();
     assertThat(second.dataRequests).hasSize(1);
     assertThat(second.getAcceptedCount()).isEqualTo(acceptedCount);
+  }
+
+  @Test
+  void keepsTheStandbyConnectionWhileItHoldsAProbe() throws InterruptedException {
+    first.standby = second;
+    while (second.countCommands("RJ.STANDBY") == 0) {
+      client.execute(WRITE);
+    }
+    first.isSilent = true;
+    second.isSilent = true;
+
+    client.submit(WRITE);
+    waitUntil(() -> third.countCommands("EXISTS") >= 6);
+
+    assertThat(second.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
+  }
+
+  @Test
+  void refreshesABusyGroupAboutOncePerDelay() {
+    while (first.countCommands("RJ.WATERMARK") == 0) {
+      client.execute(WRITE);
+    }
+    long startNanos = System.nanoTime();
+    while (first.countCommands("RJ.WATERMARK") < 4) {
+      client.execute(WRITE);
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(450));
   }
 
   @Test

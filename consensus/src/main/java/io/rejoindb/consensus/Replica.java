@@ -1,5 +1,6 @@
 package io.rejoindb.consensus;
 
+import io.rejoindb.consensus.model.Watermark;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.member.DataMember;
@@ -166,6 +167,13 @@ public final class Replica {
    */
   public RequestResult forceRecover() {
     return runRequest(data -> data.coordinator.forceRecover());
+  }
+
+  /** Returns the watermark of {@link #getStatus}, without building the rest of that status. */
+  public @Nullable Watermark findWatermark() {
+    return Watermark.createInHistory(
+        state.getDurable().history(),
+        member.data == null ? LogPosition.ZERO : member.data.log.getCommitPosition());
   }
 
   public ReplicaStatus getStatus() {

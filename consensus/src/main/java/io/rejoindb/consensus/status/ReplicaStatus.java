@@ -37,7 +37,6 @@ public record ReplicaStatus(
 
   /** Returns the commit position with its history, or null while the volume has none. */
   public @Nullable Watermark findWatermark() {
-    History history = report.history();
-    return history == null ? null : new Watermark(history.id(), history.epoch(), commitPosition);
+    return Watermark.createInHistory(report.history(), commitPosition);
   }
 }

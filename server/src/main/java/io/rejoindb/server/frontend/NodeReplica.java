@@ -29,8 +29,7 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
 
   @Override
   public CompletableFuture<Optional<Watermark>> fetchWatermark() {
-    return node.callCore(group, Replica::getStatus)
-        .thenApply(status -> Optional.ofNullable(status.findWatermark()))
+    return node.callCore(group, replica -> Optional.ofNullable(replica.findWatermark()))
         .exceptionally(_ -> Optional.empty());
   }
 
