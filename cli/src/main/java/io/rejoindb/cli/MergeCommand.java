@@ -47,6 +47,9 @@ final class MergeCommand implements Callable<Integer> {
   @Option(names = "--plot", paramLabel = "FILE", description = "Write latency over time as SVG.")
   @Nullable Path plotFile;
 
+  @Option(names = "--timeline", paramLabel = "FILE", description = "Write each write's time and latency as CSV.")
+  @Nullable Path timelineFile;
+
   @Option(names = "--title", paramLabel = "TEXT", description = "The title of the plot.")
   String title = "RejoinDB";
 
@@ -85,6 +88,9 @@ final class MergeCommand implements Callable<Integer> {
     var text = new StringBuilder(result.toText());
     requests.stream().map(TextReports::formatSlowestRequests).forEach(text::append);
     report.printReport(json, text.toString());
+    if (timelineFile != null) {
+      statistics.measurements().writeTimeline(timelineFile);
+    }
     if (plotFile != null) {
       Files.writeString(plotFile, LatencyPlot.render(title, statistics), UTF_8);
     }

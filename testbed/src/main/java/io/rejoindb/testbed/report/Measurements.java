@@ -1,5 +1,10 @@
 package io.rejoindb.testbed.report;
 
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -62,6 +67,22 @@ public final class Measurements {
         time,
         timeline.findSlowestMillis(true, firstNanos, lastNanos),
         timeline.findSlowestMillis(false, firstNanos, lastNanos));
+  }
+
+  /**
+   * Writes one CSV row per write: its group, its intended send time and its latency. Of a generator's
+   * writes to one group that ended in the same millisecond, only the slowest has a row.
+   */
+  public void writeTimeline(Path file) throws IOException {
+    try (Writer output = Files.newBufferedWriter(file)) {
+      output.write("group,start_epoch_ms,latency_ms\n");
+      for (int group = 0; group < groupCount; group++) {
+        for (Timeline.Span write : timelines.get(group).listWrites()) {
+          long startMillis = TimeUnit.NANOSECONDS.toMillis(write.startNanos());
+          output.write(group + "," + startMillis + "," + write.getMillis() + "\n");
+        }
+      }
+    }
   }
 
   /** Returns the statistics of this run as a whole, without phases or events. */

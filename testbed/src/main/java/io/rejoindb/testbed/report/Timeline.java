@@ -12,8 +12,8 @@ import java.util.List;
  * by the number of requests and by the duration. Only the recording methods are thread-safe.
  */
 final class Timeline {
-  private static final long STALL_RESOLUTION_NANOS = 1_000_000;
-  private static final long REQUEST_RESOLUTION_NANOS = 100_000_000;
+  private static final long WRITE_RESOLUTION_NANOS = 1_000_000;
+  private static final long READ_RESOLUTION_NANOS = 100_000_000;
   private static final long FILE_RESOLUTION_NANOS = 100_000;
 
   /** Each ends with an acknowledgement, or with the run. */
@@ -33,11 +33,19 @@ final class Timeline {
 
   synchronized void recordStall(long durationNanos, long endNanos) {
     keepLongest(
-        stalls, new Span(endNanos - durationNanos, endNanos, false), STALL_RESOLUTION_NANOS);
+        stalls, new Span(endNanos - durationNanos, endNanos, false), WRITE_RESOLUTION_NANOS);
   }
 
   synchronized void recordRequest(boolean isWrite, Span request) {
-    keepLongest(isWrite ? slowestWrites : slowestReads, request, REQUEST_RESOLUTION_NANOS);
+    if (isWrite) {
+      keepLongest(slowestWrites, request, WRITE_RESOLUTION_NANOS);
+    } else {
+      keepLongest(slowestReads, request, READ_RESOLUTION_NANOS);
+    }
+  }
+
+  List<Span> listWrites() {
+    return slowestWrites.stream().sorted(Comparator.comparingLong(Span::startNanos)).toList();
   }
 
   /** Adds the timeline of a generator whose clock is ahead by {@code clockOffsetNanos}. */
