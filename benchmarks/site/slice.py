@@ -9,9 +9,9 @@ from typing import NamedTuple
 from slice_bundle import SCRIPTS, install_bundle, prepare_bundle
 from slice_report import print_report
 from slice_run import execute_runs
-from systems import PEERS
+from systems import PEERS, STOCK_CLIENTS
 
-VARIANTS = {"steady", "kill", "random", "orders", "tls", "half"}
+VARIANTS = {"steady", "kill", "random", "orders", "tls", "half", "data", *STOCK_CLIENTS}
 
 
 class Run(NamedTuple):
@@ -26,6 +26,12 @@ def parse_run(text):
         raise argparse.ArgumentTypeError(f"expected SYSTEM[+VARIANT]... with {sorted(VARIANTS)}, but got {text}")
     if "steady" in variants and {"kill", "random"} & set(variants):
         raise argparse.ArgumentTypeError(f"{text}: steady excludes kill and random")
+    for client in STOCK_CLIENTS & set(variants):
+        # After SIGKILL these libraries resend writes, which the checker would report.
+        if excluded := ({"kill", "orders", "tls", *STOCK_CLIENTS} - {client}) & set(variants):
+            raise argparse.ArgumentTypeError(f"{text}: {client} excludes {sorted(excluded)}")
+    if {"data", "orders"}.issubset(variants):
+        raise argparse.ArgumentTypeError(f"{text}: data excludes orders")
     return Run(text, system, set(variants))
 
 
@@ -70,7 +76,7 @@ def create_parser():
     text = "a checkout or distribution; repeatable (default: rejoindb=this checkout)"
     add("--build", dest="builds", action="append", type=parse_build, metavar="NAME=DIRECTORY", help=text)
     add("--witnesses", type=int, default=1, metavar="N", help="of each RejoinDB group (default: 1)")
-    add("--no-peers", action="store_true", help="omit the drivers of etcd and MongoDB")
+    add("--no-peers", action="store_true", help="omit the drivers of etcd, MongoDB and the stock clients")
 
     add_command("install", install_bundle, "Create the builds' AOT caches, once on each server.")
 
@@ -81,6 +87,8 @@ def create_parser():
         [
             ("--clients", 120, "on all generators together"),
             ("--set-up", 10, "seconds in which to start and initialize the groups"),
+            ("--data-mib", 7680, "with +data: the data of group 0"),
+            ("--load-data", 300, "with +data: seconds in which to write that"),
             ("--warm-up", 32, "seconds of load before the measurement"),
             ("--roll", 120, "measured seconds in which every member restarts"),
             ("--settle", 18, "measured seconds after those"),
@@ -99,7 +107,8 @@ def create_parser():
     add = add_command("report", print_report, "Print a table of the runs. Exits with 1 if one is invalid.")
     add("directories", nargs="+", type=Path, help="searched for the output directories of all machines")
     add("--json", action="store_true", help="print every figure")
-    add("--plot-directory", type=Path, help="write each run's latency over time as SVG")
+    add("--plot-directory", type=Path, help="write each run's latency over time, as SVG and as CSV")
+    add("--faults", type=Path, metavar="FILE", help="lines of START END SERVER LABEL, in seconds since the epoch")
     return parser
 
 

@@ -3,10 +3,13 @@
 import json
 import math
 import subprocess
+import tempfile
 from collections import Counter, defaultdict
+from pathlib import Path
 from statistics import median
 
 from machine import parse_name
+from slice_faults import describe_faults, format_latency, read_faults, read_timeline
 from slice_run import format_time
 from summarize import describe_values
 
@@ -28,6 +31,15 @@ COLUMNS = {
     "Probe p99: median, worst machine": ["server_noise.p99_ms.median", "server_noise.p99_ms.max"],
     "Failed": ["load.failed_request_count"],
     "Violations": ["load.violation_count"],
+}
+FAULT_COLUMNS = {
+    "Fault": ["fault"],
+    "At the": ["role"],
+    "Group": ["group"],
+    "Write p99 without faults": ["steady_p99_ms"],
+    "From 5 s into the fault": ["p99_ms"],
+    "Slowest write": ["max_ms"],
+    "Seconds to a new leader": ["election_seconds"],
 }
 
 
@@ -86,7 +98,7 @@ def count_max_leaders(results, elections, time):
 
 
 def merge_measurements(options, label, files, results, windows):
-    """Returns the report of `rejoindb merge`, and adds its slowest requests to windows."""
+    """Returns the report of `rejoindb merge` and its timeline, and adds its slowest requests to windows."""
     offsets = {result["host"]: result.get("clock_offset_seconds", 0) * 1000 for result in results}
     command = [options.bundle / "tool/rejoindb", "merge", "--json", *files]
     command.append("--clock-offsets=" + ",".join(str(offsets.get(file.stem, 0)) for file in files))
@@ -94,10 +106,13 @@ def merge_measurements(options, label, files, results, windows):
     if options.plot_directory:
         options.plot_directory.mkdir(parents=True, exist_ok=True)
         command += ["--title", label, "--plot", options.plot_directory / f"{label}.svg"]
-    load = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout or "{}")
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        timeline_file = Path(options.plot_directory or temporary_directory, f"{label}.csv")
+        load = json.loads(subprocess.run([*command, "--timeline", timeline_file], stdout=subprocess.PIPE).stdout or "{}")
+        writes = read_timeline(timeline_file) if load and options.faults else defaultdict(list)
     for window, event in zip(windows, load.pop("events", [])):
         window.update(write_max_ms=event["write_max_ms"], read_max_ms=event["read_max_ms"])
-    return load
+    return load, writes
 
 
 def describe_windows(windows):
@@ -106,7 +121,7 @@ def describe_windows(windows):
     for kind in ("write", "read") if windows else ():
         latencies = [float(window[f"{kind}_max_ms"]) for window in windows]
         for name, value in (("median", median(latencies)), ("max", max(latencies))):
-            summary[f"{kind}_{name}_ms"] = "Infinity" if math.isinf(value) else round(value, 1)
+            summary[f"{kind}_{name}_ms"] = format_latency(value)
     return summary
 
 
@@ -131,11 +146,14 @@ def summarize_run(options, label, files):
     changes = find_leader_changes(elections, actions, start_time)
     controls = list_control_windows(changes, options.groups, start_time, end_time)
     windows = [change for change in changes if change["time"] < end_time] + controls
-    load = merge_measurements(options, label, measurement_files, results, windows)
+    load, writes = merge_measurements(options, label, measurement_files, results, windows)
     if load.get("violation_count") != 0:
         errors.append(f"violation_count is {load.get('violation_count')}, expected 0")
     ready_times = [time for time, action, _ in actions if action == "ready"]
     replicas = [replica for result in results for replica in result.get("replicas", [])]
+    faults = read_faults(options.faults, options.servers) if options.faults else []
+    faults = [fault for fault in faults if start_time <= fault.start_time < end_time]
+    names_by_host = {result["host"]: {name for *_, name in result.get("actions", [])} for result in results}
     windows_by_kind = {"all": changes, "control": controls}
     for change in changes:
         windows_by_kind.setdefault(change["cause"], []).append(change)
@@ -157,6 +175,7 @@ def summarize_run(options, label, files):
         "replica": {field: describe_values(replica[field] for replica in replicas) for field in REPLICA_FIELDS},
         "load": load,
         "leader_changes": changes,
+        "faults": describe_faults(faults, names_by_host, elections, writes),
     }
 
 
@@ -169,13 +188,20 @@ def format_field(report, path):
     return "-" if value is None else str(value)
 
 
-def format_table(reports):
-    rows = [["Run", *COLUMNS], ["---"] * (1 + len(COLUMNS))]
-    for report in reports:
-        cells = ["; ".join(format_field(report, path) for path in paths) for paths in COLUMNS.values()]
-        rows.append([report["run"] + (" (invalid)" if report["errors"] else ""), *cells])
+def format_table(columns, labeled_records):
+    rows = [["Run", *columns], ["---"] * (1 + len(columns))]
+    for label, record in labeled_records:
+        rows.append([label, *("; ".join(format_field(record, path) for path in paths) for paths in columns.values())])
+    return "".join(f"| {' | '.join(row)} |\n" for row in rows)
+
+
+def format_reports(reports):
+    runs = [(report["run"] + (" (invalid)" if report["errors"] else ""), report) for report in reports]
+    tables = [format_table(COLUMNS, runs)]
+    if faults := [(label, fault) for label, report in runs for fault in report.get("faults", [])]:
+        tables.append(format_table(FAULT_COLUMNS, faults))
     errors = [f"{report['run']}: {error}" for report in reports for error in report["errors"]]
-    return "\n".join([*(f"| {' | '.join(row)} |" for row in rows), "", "Times are in ms.", *errors])
+    return "\n".join([*tables, "Times are in ms.", *errors])
 
 
 def print_report(options):
@@ -189,6 +215,6 @@ def print_report(options):
     if not files_by_run:
         raise SystemExit("the directories hold no result of a run")
     reports = [summarize_run(options, label, list(files.values())) for label, files in sorted(files_by_run.items())]
-    print(json.dumps(reports, indent=1) if options.json else format_table(reports))
+    print(json.dumps(reports, indent=1) if options.json else format_reports(reports))
     if any(report["errors"] for report in reports):
         raise SystemExit(1)

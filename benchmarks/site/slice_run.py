@@ -17,12 +17,13 @@ import probe
 from events import restart_in_rounds
 from machine import parse_name, run_for_each, sleep_until
 from slice_bundle import get_launcher
-from systems import PEERS, RejoinMachine
+from systems import PEERS, STOCK_CLIENTS, RejoinMachine
 from usage import read_resources
 
 WRITES_PER_SECOND_PER_GROUP = 150
 READS_PER_SECOND_PER_GROUP = 625
 KEYS_PER_GROUP = 3000
+DATA_VALUE_KIB = 4
 CLEAN_UP_SECONDS = 3
 MAX_CLOCK_SKEW_SECONDS = 1
 MAX_USAGE_SECONDS = 10
@@ -58,8 +59,13 @@ def format_time(epoch_seconds):
     return datetime.fromtimestamp(epoch_seconds, UTC).isoformat()
 
 
-def compute_run_seconds(options):
-    return options.set_up + options.warm_up + options.roll + options.settle + options.read_back + CLEAN_UP_SECONDS
+def compute_set_up_seconds(options, run):
+    return options.set_up + (options.load_data if "data" in run.variants else 0)
+
+
+def compute_run_seconds(options, run):
+    load_seconds = options.warm_up + options.roll + options.settle + options.read_back
+    return compute_set_up_seconds(options, run) + load_seconds + CLEAN_UP_SECONDS
 
 
 class HostRun:
@@ -109,14 +115,17 @@ class HostRun:
     def execute(self, schedule, start_time):
         """Returns the time at which the next run starts."""
         options, machine = self.options, self.machine
+        set_up_end_time = start_time + compute_set_up_seconds(options, self.run)
         try:
-            machine.deadline = schedule.get_deadline(start_time + options.set_up + options.warm_up)
+            machine.deadline = schedule.get_deadline(set_up_end_time + options.warm_up)
             with self.record_errors():
                 run_for_each(machine.list_names(), machine.start_process)
                 machine.initialize_groups()
                 run_for_each(machine.list_names(), machine.wait_until_ready)
+                if "data" in self.run.variants and self.host in options.generators:
+                    self.load_data(start_time + options.set_up)
                 self.result["set_up_seconds"] = time.time() - start_time
-            self.start_time = schedule.wait_for_step(start_time + options.set_up) + options.warm_up
+            self.start_time = schedule.wait_for_step(set_up_end_time) + options.warm_up
             self.end_time = self.start_time + options.roll + options.settle
             machine.deadline = schedule.get_deadline(self.end_time + options.read_back)
             is_server = self.host in options.servers
@@ -146,26 +155,52 @@ class HostRun:
             )
             restart_in_rounds(self.machine, roll)
 
+    def compute_keys_per_group(self):
+        """Returns this generator's share."""
+        key_count = self.options.data_mib * 1024 / DATA_VALUE_KIB if "data" in self.run.variants else KEYS_PER_GROUP
+        return math.ceil(key_count / len(self.options.generators))
+
+    def run_generator(self, log_name, command, settings):
+        common_settings = {
+            "config": self.machine.config_file,
+            "workload": "orders" if "orders" in self.run.variants else "key-value",
+            "key-space": f"generator-{self.options.generators.index(self.host)}",
+            "keys-per-group": self.compute_keys_per_group(),
+            "directory": self.work_directory,
+        }
+        arguments = [f"--{key}={value}" for key, value in (common_settings | settings).items()]
+        self.machine.run_program(log_name, command + arguments)
+
+    def load_data(self, start_time):
+        """Writes every key of group 0 that the measured load can draw."""
+        settings = {
+            "only-group": 0,
+            "value-size": f"{DATA_VALUE_KIB}KiB",
+            "warm-up": "0s",
+            "duration": "0s",
+            "history": self.work_directory / "data.history",
+        }
+        sleep_until(start_time)
+        self.run_generator("data", [*self.machine.create_load_command(), "--preload", "--no-check"], settings)
+
     def generate_load(self):
         options, generator_count = self.options, len(self.options.generators)
         index = options.generators.index(self.host)
         load_factor = options.groups / generator_count * (0.5 if "half" in self.run.variants else 1)
         settings = {
-            "config": self.machine.config_file,
             "clients": len(range(index, options.clients, generator_count)),
-            "workload": "orders" if "orders" in self.run.variants else "key-value",
             "distribution": options.distribution,
-            "key-space": f"generator-{index}",
-            "keys-per-group": math.ceil(KEYS_PER_GROUP / generator_count),
             "writes-per-second": round(WRITES_PER_SECOND_PER_GROUP * load_factor),
             "reads-per-second": round(READS_PER_SECOND_PER_GROUP * load_factor),
             "start-at": format_time(self.start_time),
             "duration": f"{options.roll + options.settle}s",
-            "directory": self.work_directory,
             "measurements": self.output_directory / f"{self.host}.measurements",
         }
-        arguments = [f"--{key}={value}" for key, value in settings.items()]
-        self.machine.run_program("generator", self.machine.create_load_command() + arguments)
+        if clients := STOCK_CLIENTS & self.run.variants:
+            command = self.machine.create_driver_command("load", "load", *clients)
+        else:
+            command = self.machine.create_load_command()
+        self.run_generator("generator", command, settings)
 
     def measure_noise(self):
         addresses = [(server, self.options.base_port) for server in self.options.servers]
@@ -203,8 +238,10 @@ def check_runs(options):
     for run in options.runs:
         if not (options.bundle / "configs" / run.system).is_dir():
             raise SystemExit(f"{run.name}: the bundle has no system {run.system}")
-        if run.system in PEERS and "orders" in run.variants:
-            raise SystemExit(f"{run.name}: only RejoinDB runs the orders workload")
+        if run.system in PEERS and (variants := {"orders", *STOCK_CLIENTS} & run.variants):
+            raise SystemExit(f"{run.name}: only RejoinDB runs {sorted(variants)}")
+        if STOCK_CLIENTS & run.variants and not (options.bundle / "drivers").is_dir():
+            raise SystemExit(f"{run.name}: the bundle was prepared with --no-peers")
         if run.system in PEERS and options.host not in options.generators and not PEERS[run.system].is_installed():
             raise SystemExit(f"{run.name}: {PEERS[run.system].PROGRAM} is not on the PATH")
 
@@ -222,7 +259,7 @@ def execute_runs(options):
         raise SystemExit(f"--at must be after the present time, {time.time():.0f}, but is {options.at}")
     else:
         hosts, schedule = [options.host], ClockSchedule()
-        end_time = options.at + len(options.runs) * compute_run_seconds(options)
+        end_time = options.at + sum(compute_run_seconds(options, run) for run in options.runs)
         print(f"The last run ends at {format_time(end_time)}.", flush=True)
     for host in hosts:
         probe.start_responder((host, options.base_port))

@@ -16,6 +16,7 @@ from machine import Machine, parse_name, run_for_each
 LOG_POLL_INTERVAL_SECONDS = 0.25
 TIMESTAMP = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+(?:Z|[+-][\d:]+)")
 DRIVER_CLASS = "io.rejoindb.benchmarks.DriverMain"
+STOCK_CLIENTS = {"lettuce", "jedis"}
 
 
 class SliceMachine(Machine):
@@ -33,6 +34,10 @@ class SliceMachine(Machine):
         command = ["sh", "-c", '. "$0"; exec "$JAVA_HOME/bin/java" "$@"', scripts / "find-jdk.sh"]
         command += [f"@{scripts}/jvm/common.options", f"@{scripts}/jvm/{profile}.options"]
         return command + ["-cp", os.pathsep.join(map(str, [*class_path, self.bundle / "tool/lib/*"])), *arguments]
+
+    def create_driver_command(self, profile, *arguments):
+        quiet_option = "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"
+        return self.create_java_command(profile, [self.bundle / "drivers/*"], quiet_option, DRIVER_CLASS, *arguments)
 
     def run_program(self, log_name, command):
         log_file = self.get_log_file(log_name)
@@ -84,10 +89,6 @@ class PeerMachine(SliceMachine):
     @classmethod
     def is_installed(cls):
         return shutil.which(cls.PROGRAM) is not None
-
-    def create_driver_command(self, profile, *arguments):
-        quiet_option = "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"
-        return self.create_java_command(profile, [self.bundle / "drivers/*"], quiet_option, DRIVER_CLASS, *arguments)
 
     def start_process(self, name):
         (self.volume_directory / name).mkdir(mode=0o700, exist_ok=True)

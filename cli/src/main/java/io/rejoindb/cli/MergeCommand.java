@@ -47,7 +47,10 @@ final class MergeCommand implements Callable<Integer> {
   @Option(names = "--plot", paramLabel = "FILE", description = "Write latency over time as SVG.")
   @Nullable Path plotFile;
 
-  @Option(names = "--timeline", paramLabel = "FILE", description = "Write each write's time and latency as CSV.")
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write each write's time and latency as CSV.")
   @Nullable Path timelineFile;
 
   @Option(names = "--title", paramLabel = "TEXT", description = "The title of the plot.")

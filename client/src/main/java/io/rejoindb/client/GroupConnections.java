@@ -111,7 +111,8 @@ final class GroupConnections {
     for (Connection connection : List.copyOf(openConnections)) {
       long silenceNanos = connection.getSilenceNanos(nowNanos);
       boolean isCurrent =
-          leaderConnections.containsValue(connection) || standbyConnections.containsValue(connection);
+          leaderConnections.containsValue(connection)
+              || standbyConnections.containsValue(connection);
       boolean isStale =
           isCurrent
               ? silenceNanos > SILENCE_TIMEOUT_NANOS

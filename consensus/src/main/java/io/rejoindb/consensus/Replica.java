@@ -1,6 +1,5 @@
 package io.rejoindb.consensus;
 
-import io.rejoindb.consensus.model.Watermark;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.member.DataMember;
@@ -23,6 +22,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;

@@ -18,20 +18,34 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * {@code rejoindb bench --config} for another system. Clients route keys to groups by hash slot.
+ * {@code rejoindb bench --config} for another system or client. Clients route keys to groups by
+ * hash slot.
  */
-@Command(name = "load", description = "Benchmark running groups of etcd or MongoDB.")
+@Command(
+    name = "load",
+    description = "Benchmark running groups of etcd or MongoDB, or RejoinDB with a stock client.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class PeerLoadCommand implements Callable<Integer> {
+  /** Lettuce asks every seed at every refresh. */
+  private static final int SEED_COUNT = 3;
+
+  private interface GroupConnector {
+    GroupClient connectClient(List<Address> addresses) throws IOException;
+  }
+
   enum Peer {
     ETCD,
-    MONGODB
+    MONGODB,
+    LETTUCE,
+    JEDIS
   }
 
   @Parameters(paramLabel = "SYSTEM", description = "${COMPLETION-CANDIDATES}.")
@@ -62,13 +76,39 @@ final class PeerLoadCommand implements Callable<Integer> {
     if (benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE || clientCount < 1) {
       throw new BenchException("load needs --workload key-value and a positive --clients");
     }
+    return switch (peer) {
+      case ETCD ->
+          runWithGroupClients(
+              benchmark, addresses -> new EtcdClient(addresses, site.findCaFile(), attemptTimeout));
+      case MONGODB ->
+          runWithGroupClients(
+              benchmark, addresses -> new MongoGroupClient(addresses, site.findCaFile()));
+      case LETTUCE -> runWithStockClients(benchmark, StockClients::addLettuceClients);
+      case JEDIS -> runWithStockClients(benchmark, StockClients::addJedisClients);
+    };
+  }
+
+  private BenchResult runWithStockClients(
+      Benchmark benchmark, BiConsumer<StockClients, SenderPool> addClients)
+      throws IOException, InterruptedException {
+    List<GroupId> groups = site.getLayout().getGroups();
+    GroupId seedGroup = groups.get(ThreadLocalRandom.current().nextInt(groups.size()));
+    List<Address> seeds = site.listAddresses(seedGroup).stream().limit(SEED_COUNT).toList();
+    try (var pool = new SenderPool()) {
+      addClients.accept(new StockClients(seeds, site.readPassword(), clientCount), pool);
+      return benchmark.runSteady(pool, site.getLayout());
+    }
+  }
+
+  private BenchResult runWithGroupClients(Benchmark benchmark, GroupConnector connector)
+      throws IOException, InterruptedException {
     ClusterLayout layout = site.getLayout();
     List<SenderPool> pools = layout.getGroups().stream().map(_ -> new SenderPool()).toList();
     try {
       for (GroupId group : layout.getGroups()) {
         List<Address> addresses = site.listAddresses(group);
         for (int index = 0; index < clientCount; index++) {
-          GroupClient client = connectClient(addresses);
+          GroupClient client = connector.connectClient(addresses);
           pools.get(group.value()).addSender(client.getSender(), client::close);
         }
       }
@@ -81,12 +121,5 @@ final class PeerLoadCommand implements Callable<Integer> {
     } finally {
       pools.forEach(SenderPool::close);
     }
-  }
-
-  private GroupClient connectClient(List<Address> addresses) throws IOException {
-    return switch (peer) {
-      case ETCD -> new EtcdClient(addresses, site.findCaFile(), attemptTimeout);
-      case MONGODB -> new MongoGroupClient(addresses, site.findCaFile());
-    };
   }
 }

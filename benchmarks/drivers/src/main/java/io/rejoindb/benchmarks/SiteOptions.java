@@ -1,5 +1,6 @@
 package io.rejoindb.benchmarks;
 
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -34,6 +35,10 @@ final class SiteOptions {
     return getLayout().getMembers(group).stream()
         .map(member -> addresses.findAddress(member).orElseThrow())
         .toList();
+  }
+
+  String readPassword() {
+    return config.getSecrets().readPassword(AccessRole.APPLICATION);
   }
 
   @Nullable Path findCaFile() {

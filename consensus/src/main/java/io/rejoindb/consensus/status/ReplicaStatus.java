@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.status;
 
-import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;

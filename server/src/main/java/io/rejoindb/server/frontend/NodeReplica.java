@@ -2,7 +2,6 @@ package io.rejoindb.server.frontend;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;

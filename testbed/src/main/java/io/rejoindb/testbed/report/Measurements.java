@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -70,8 +70,8 @@ public final class Measurements {
   }
 
   /**
-   * Writes one CSV row per write: its group, its intended send time and its latency. Of a generator's
-   * writes to one group that ended in the same millisecond, only the slowest has a row.
+   * Writes one CSV row per write: its group, its intended send time and its latency. Of a
+   * generator's writes to one group that ended in the same millisecond, only the slowest has a row.
    */
   public void writeTimeline(Path file) throws IOException {
     try (Writer output = Files.newBufferedWriter(file)) {
