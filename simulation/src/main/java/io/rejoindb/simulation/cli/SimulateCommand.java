@@ -7,6 +7,7 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.run.RunResult;
 import io.rejoindb.simulation.run.SeedRange;
+import io.rejoindb.simulation.run.SeedRunner;
 import io.rejoindb.simulation.run.SeededRun;
 import io.rejoindb.simulation.run.Summary;
 import io.rejoindb.simulation.scenario.Scenario;
@@ -51,16 +52,29 @@ public final class SimulateCommand implements Callable<Integer> {
           long seedCount,
       @Option(names = "--threads", defaultValue = "0", description = "Default: one per core.")
           int threadCount,
+      @Option(
+              names = "--seconds",
+              defaultValue = "" + Long.MAX_VALUE,
+              description = "Start no seed after this wall time (default: no limit).")
+          long maxSeconds,
       @Option(names = "--json", description = "Print the summary as one JSON object.")
           boolean json) {
-    if (firstSeed < 0 || seedCount < 1 || threadCount < 0) {
+    if (firstSeed < 0 || seedCount < 1 || maxSeconds < 1 || threadCount < 0) {
       throw new ParameterException(
-          spec.commandLine(), "--count must be positive; --first and --threads not negative");
+          spec.commandLine(),
+          "--count and --seconds must be positive; --first and --threads not negative");
     }
     long startTime = System.nanoTime();
-    Summary summary =
-        new SeedRange(firstSeed, firstSeed + seedCount)
-            .runAll(threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors());
+    Summary summary = new Summary();
+    ProgressPrinter progress = new ProgressPrinter(summary, spec.commandLine().getErr());
+    new SeedRunner(threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors())
+        .runSeeds(
+            new SeedRange(firstSeed, firstSeed + seedCount),
+            Duration.ofSeconds(maxSeconds),
+            result -> {
+              summary.add(result);
+              progress.onResult(result);
+            });
     Duration elapsed = Duration.ofNanos(System.nanoTime() - startTime);
     getOutput().println(json ? summary.formatJson(elapsed) : summary.formatText(elapsed));
     return summary.getFailures().isEmpty() ? 0 : 1;

@@ -25,6 +25,12 @@ public final class EventLoop {
   private long nextSequence;
   private long eventCount;
   private int instantEventCount;
+  private long maxEventCount = Long.MAX_VALUE;
+
+  /** Makes the run fail once it has had more than {@code count} events. */
+  public void setMaxEventCount(long count) {
+    maxEventCount = count;
+  }
 
   /** Returns the virtual time in nanoseconds since the start of the run. */
   public long getTime() {
@@ -58,7 +64,9 @@ public final class EventLoop {
         throw new Violation("TimeAdvances", instantEventCount + " events ran at one instant");
       }
       time = event.time;
-      eventCount++;
+      if (++eventCount > maxEventCount) {
+        throw new Violation("RunTerminates", "more than " + maxEventCount + " events ran");
+      }
       event.action.run();
     }
     return true;

@@ -44,6 +44,10 @@ public record RunResult(
         environment.random().nextLong());
   }
 
+  static RunResult ofUnfinishedRun(long seed, Throwable failure) {
+    return new RunResult(seed, Verdict.FAILED, failure, new Counters(), 0, 0, 0);
+  }
+
   /** Returns the name of the broken invariant or of the exception; empty if the run passed. */
   public String getFailureName() {
     return switch (failure) {

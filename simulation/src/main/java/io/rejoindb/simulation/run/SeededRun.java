@@ -19,6 +19,7 @@ import io.rejoindb.simulation.kernel.Trace;
 public final class SeededRun {
   private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final long OPERATOR_DELAY = 2 * SECOND;
+  private static final long MAX_EVENT_COUNT = 10_000_000;
 
   /** A run that says less than its plan intended. */
   public enum Anomaly {
@@ -47,6 +48,7 @@ public final class SeededRun {
   public static RunResult run(
       long seed, RunProfile profile, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
+    environment.loop().setMaxEventCount(MAX_EVENT_COUNT);
     SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
       run.group.cluster().addObserver(new RepeatedHandovers(environment));

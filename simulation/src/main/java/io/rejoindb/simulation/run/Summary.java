@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The totals of a range of seeds. Thread-safe. */
@@ -26,11 +27,13 @@ public final class Summary {
   private final SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
   private final LongAdder seedCount = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
+  private final LongAccumulator maxEventCount = new LongAccumulator(Math::max, 0);
   private final LongAdder simulatedMillis = new LongAdder();
 
-  void add(RunResult result) {
+  public void add(RunResult result) {
     seedCount.increment();
     eventCount.add(result.eventCount());
+    maxEventCount.accumulate(result.eventCount());
     simulatedMillis.add(result.simulatedNanos() / (SECOND / 1_000));
     addTally(result.verdict(), 1);
     result.counters().forEach(this::addTally);
@@ -69,15 +72,19 @@ public final class Summary {
     failures.entrySet().stream()
         .limit(MAX_PRINTED_FAILURE_COUNT)
         .forEach(entry -> text.append("seed %d: %s%n".formatted(entry.getKey(), entry.getValue())));
-    return text
-        + String.format(
-            Locale.ROOT,
-            "%d seeds, %d failed, %.0f seeds/s, %d events, %d simulated seconds",
-            seedCount.sum(),
-            countSeedsWith(Verdict.FAILED),
-            computeRate(elapsed),
-            eventCount.sum(),
-            simulatedMillis.sum() / 1_000);
+    return text + formatTotals(elapsed);
+  }
+
+  public String formatTotals(Duration elapsed) {
+    return String.format(
+        Locale.ROOT,
+        "%d seeds, %d failed, %.0f seeds/s, %d events (at most %d in a seed), %d simulated seconds",
+        seedCount.sum(),
+        countSeedsWith(Verdict.FAILED),
+        computeRate(elapsed),
+        eventCount.sum(),
+        maxEventCount.get(),
+        simulatedMillis.sum() / 1_000);
   }
 
   public String formatJson(Duration elapsed) {

@@ -8,6 +8,7 @@ import io.rejoindb.simulation.client.ReplyKind;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.host.RarePath;
 import io.rejoindb.simulation.serving.ServingPath;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,7 +22,9 @@ class SeedRangeTest {
 
   @BeforeAll
   static void runSeeds() {
-    summary = new SeedRange(0, SEED_COUNT).runAll(Runtime.getRuntime().availableProcessors());
+    summary = new Summary();
+    new SeedRunner(Runtime.getRuntime().availableProcessors())
+        .runSeeds(new SeedRange(0, SEED_COUNT), ChronoUnit.FOREVER.getDuration(), summary::add);
   }
 
   @Test
