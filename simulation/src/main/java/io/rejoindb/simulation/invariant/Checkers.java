@@ -22,12 +22,14 @@ public record Checkers(
     Generations generations = new Generations();
     CommittedLog committedLog = new CommittedLog();
     HeldDeclarations heldDeclarations = new HeldDeclarations();
+    RecoveryPromises promises = new RecoveryPromises();
     FaultBound faultBound =
         new FaultBound(
             cluster.getEnvironment().trace(),
             generations,
             committedLog,
             heldDeclarations,
+            promises,
             dataSeatCount,
             witnessCount);
     OnlyProvenReplicasCount provenReplicas = new OnlyProvenReplicasCount(generations);
@@ -50,6 +52,7 @@ public record Checkers(
     }
     cluster.addObserver(committedLog);
     cluster.addObserver(heldDeclarations);
+    cluster.addObserver(promises);
     cluster.addObserver(faultBound);
     committedLog.addListener(faultBound);
     return new Checkers(generations, committedLog, faultBound, provenReplicas);

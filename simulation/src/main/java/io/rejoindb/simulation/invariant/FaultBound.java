@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaultBound implements Observer, CommittedLog.Listener {
   private final Map<MemberName, Member> declaredMembers = new HashMap<>();
   private final HeldDeclarations heldDeclarations;
+  private final RecoveryPromises promises;
   private final Trace trace;
   private final Generations generations;
   private final CommittedLog committedLog;
@@ -64,12 +65,14 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       Generations generations,
       CommittedLog committedLog,
       HeldDeclarations heldDeclarations,
+      RecoveryPromises promises,
       int dataSeatCount,
       int witnessCount) {
     this.trace = trace;
     this.generations = generations;
     this.committedLog = committedLog;
     this.heldDeclarations = heldDeclarations;
+    this.promises = promises;
     this.dataSeatCount = dataSeatCount;
     this.seats = Stream.generate(SeatDamage::new).limit(dataSeatCount + witnessCount).toList();
   }
@@ -222,13 +225,11 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       return;
     }
     for (int i = 0; i < seats.size(); i++) {
-      Seat before = previous.seats().get(i);
-      CoreHost holder = generations.findHolder(before);
+      CoreHost holder = generations.findHolder(previous.seats().get(i));
       if (holder != null
           && !holder.isClosed()
           && holder != generations.findHolder(change.entry().membership().seats().get(i))
-          && before.isListedIn(
-              List.of(holder.getStorage().getDurableState().generations().getLast()))) {
+          && !promises.hasPromised(holder, change.entry())) {
         seats.get(i).addUnaccounted(holder.getProcess());
       }
     }

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Which cores each recovery prepared. Coordinators that do not hear each other can share a term. */
+/**
+ * Which cores each recovery prepared. Coordinators that do not hear each other can share a term.
+ */
 final class RecoveryPromises implements Observer {
   private record Promise(Peer participant, Peer coordinator, Term term) {}
 
@@ -26,7 +28,8 @@ final class RecoveryPromises implements Observer {
   boolean hasPromised(CoreHost core, MembershipEntry entry) {
     Peer author = authors.get(entry);
     return author != null
-        && promises.contains(new Promise(core.getIdentity().self(), author, entry.position().term()));
+        && promises.contains(
+            new Promise(core.getIdentity().self(), author, entry.position().term()));
   }
 
   @Override

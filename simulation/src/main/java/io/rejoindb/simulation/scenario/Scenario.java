@@ -39,7 +39,7 @@ public enum Scenario {
   PAUSE_VERIFYING_DONOR(5, 1, DonorScenarios::pauseVerifyingDonor),
   DECLARE_REFUSING_MEMBER_LOST(3, 0, DonorScenarios::declareRefusingMemberLost),
   DONATE_VOTER_BESIDE_ABSENT_MEMBER(3, 0, DonorScenarios::donateVoterBesideAbsentMember),
-  /** The only one that ends as {@code BEYOND_FAULT_BOUND}. */
+  /** Ends as {@code BEYOND_FAULT_BOUND}. */
   SWAP_COPIES_OF_RUNNING_MEMBERS(5, 0, DonorScenarios::swapCopiesOfRunningMembers),
   RETURN_WITH_UNSEEN_ENTRIES(5, 1, DonorScenarios::returnWithUnseenEntries),
   RETURN_WITH_UNSEEN_ENTRIES_TO_SNAPSHOT(5, 1, DonorScenarios::returnWithUnseenEntriesToSnapshot),
@@ -71,6 +71,9 @@ public enum Scenario {
   RESTART_CURRENT_VOTER_LATE(5, 1, WitnessScenarios::restartCurrentVoterLate),
   LOSE_WITNESS_IN_POWER_CUT(5, 1, WitnessScenarios::loseWitnessInPowerCut),
   CUT_OFF_WITNESS_WITH_ZOMBIE(3, 1, WitnessScenarios::cutOffWitnessWithZombie),
+  /** Ends as {@code BEYOND_FAULT_BOUND}. */
+  ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE(
+      3, 1, WitnessScenarios::rollBackWitnessBesidePreparingZombie),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The production timeouts, except that a silent member becomes absent after two seconds. */

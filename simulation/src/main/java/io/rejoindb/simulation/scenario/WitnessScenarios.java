@@ -130,6 +130,32 @@ final class WitnessScenarios {
   }
 
   /**
+   * A is cut off in its own Prepare, and a recovery of the same term replaces it with a clone. The
+   * witness then rolls back, and stands in for B in a recovery by the original A. Both are damaged.
+   */
+  static void rollBackWitnessBesidePreparingZombie(Script script) {
+    var backup = script.copyVolumes("W");
+    script.cutPower("BC");
+    script.submitWrites(); // With the longest log, A and its clone coordinate.
+    script.requireEvent(ReplicaEvent.Kind.STEPPED_DOWN);
+    var clone = script.copyVolumes("A");
+    script.dropMessages((_, _, message) -> message instanceof Message.Prepare);
+    script.restart("C");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_PREPARE_STARTED);
+    script.partition("A");
+    script.dropEntriesTo("C");
+    script.startOn(clone);
+    script.restart("B");
+    script.requireWrite();
+    script.requireWrite();
+    script.cutPower("ABCW");
+    script.heal();
+    script.restart("C");
+    script.startOn(backup);
+    script.tryWrite();
+  }
+
+  /**
    * D and E are absent. A, B, D and the witness try to recover on one side of a partition; C, E and
    * clones of B and of the witness try on the other.
    */

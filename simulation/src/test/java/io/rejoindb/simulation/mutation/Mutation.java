@@ -95,6 +95,14 @@ enum Mutation {
       Scenario.SWAP_COPIES_OF_RUNNING_MEMBERS,
       new Patch("simulation.invariant.FaultBound", "if (seat.hasDonatedCopy())", "if (false)")),
 
+  /** Likewise: a zombie counts as prepared once any Prepare has given it a new generation. */
+  BOUND_ACCEPTS_ANY_PREPARE(
+      Scenario.ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE,
+      new Patch(
+          "simulation.invariant.FaultBound",
+          "!promises.hasPromised(holder, change.entry())",
+          "previous.seats().get(i).isHeldBy(holder.getStatus().report().generation())")),
+
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
       new Patch("consensus.rejoin.AdmissionState", ".filter(state::hasOpened)", "")),

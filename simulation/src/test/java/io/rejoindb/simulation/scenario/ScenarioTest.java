@@ -25,6 +25,7 @@ class ScenarioTest {
       assertThat(result.verdict())
           .isEqualTo(
               scenario == Scenario.SWAP_COPIES_OF_RUNNING_MEMBERS
+                      || scenario == Scenario.ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE
                   ? Verdict.BEYOND_FAULT_BOUND
                   : Verdict.CONVERGED);
     }
