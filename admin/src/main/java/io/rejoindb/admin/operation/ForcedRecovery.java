@@ -10,6 +10,7 @@ import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
@@ -94,6 +95,11 @@ public final class ForcedRecovery {
             .formatted(names);
   }
 
+  private static boolean hasSeatInOwnLog(GroupView.Responder responder) {
+    MembershipEntry entry = responder.core().membership();
+    return entry != null && entry.membership().findSeat(responder.name()) != null;
+  }
+
   private static GroupView.Responder findBestLog(GroupView view) {
     List<Observation> rejections = view.findDataObservations(Observation::isRejected);
     if (!rejections.isEmpty()) {
@@ -104,7 +110,7 @@ public final class ForcedRecovery {
     }
     return view.getResponders().stream()
         .filter(responder -> responder.report().kind() == MemberKind.DATA)
-        .filter(responder -> responder.core().membership() != null)
+        .filter(ForcedRecovery::hasSeatInOwnLog)
         .findFirst()
         .orElseThrow(() ->
             new AdminException(

@@ -8,7 +8,9 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +79,22 @@ class RecoveryOperationsTest {
     assertThat(cluster.sentActions)
         .extracting(sent -> sent.target().value())
         .containsExactly("orders-0-3");
+  }
+
+  @Test
+  void forcesNoRecoveryFromAMemberWhoseLogEndsBeforeItsSeat() {
+    var newMember = cluster.getProcess("orders-0-3");
+    newMember.lastIndex += 2;
+    newMember.membership =
+        newMember.membership.replaceSeat(
+            new MemberName("orders-0-3"),
+            Seat.createAbsent(new MemberName("orders-0-9"), MemberKind.DATA));
+    cluster.getProcess("orders-0-4").lastIndex++;
+
+    new ForcedRecovery(cluster.client)
+        .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
+
+    assertThat(cluster.sentActions.getFirst().target().value()).isEqualTo("orders-0-4");
   }
 
   @Test

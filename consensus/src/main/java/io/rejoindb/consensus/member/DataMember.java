@@ -150,7 +150,8 @@ public final class DataMember implements MemberBehavior {
                 log,
                 admissionState,
                 imageFetcher),
-            new ForcedRecovery(state, timers, shared.events(), shared.ports().random()),
+            new ForcedRecovery(
+                state, timers, shared.events(), shared.ports().random(), imageFetcher),
             leadership::startAfterRecovery);
     activation = new PlanActivation(state, shared.events(), log);
   }

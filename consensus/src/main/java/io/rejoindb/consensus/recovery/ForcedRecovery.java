@@ -3,8 +3,10 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -27,15 +29,21 @@ public final class ForcedRecovery {
   private final Timer witnessDelayTimer;
   private final EventEmitter events;
   private final RandomGenerator random;
+  private final ImageFetcher imageFetcher;
   private final Timing timing;
   private boolean active;
 
   public ForcedRecovery(
-      ReplicaState state, Timers timers, EventEmitter events, RandomGenerator random) {
+      ReplicaState state,
+      Timers timers,
+      EventEmitter events,
+      RandomGenerator random,
+      ImageFetcher imageFetcher) {
     this.state = state;
     this.witnessDelayTimer = timers.createTimer();
     this.events = events;
     this.random = random;
+    this.imageFetcher = imageFetcher;
     this.timing = timers.getTiming();
   }
 
@@ -57,7 +65,7 @@ public final class ForcedRecovery {
     Optional<PeerTable.PeerReport> better =
         evidence.findBetterLog().filter(other -> other.report().volumeUse() == VolumeUse.OWN);
     if (better.isPresent()) {
-      return RequestResult.reject(better.get().name() + " has a more up-to-date log");
+      return rejectForBetterLog(better.get(), evidence);
     }
     RecoveryObstacle verification = RecoveryConditions.findVerificationObstacle(evidence);
     RecoveryObstacle obstacle = verification != null ? verification : findTooFewMembers(evidence);
@@ -67,6 +75,19 @@ public final class ForcedRecovery {
     active = true;
     witnessDelayTimer.start(timing.witnessDelay());
     return RequestResult.accept(startHistory(evidence, evidence.getHistory().epoch() + 1));
+  }
+
+  /**
+   * A member that {@code replace-member} added can copy a log that ends before its own seat. It
+   * cannot force a recovery from that, so this process copies the log for the next request.
+   */
+  private RequestResult rejectForBetterLog(PeerTable.PeerReport holder, Evidence evidence) {
+    if (evidence.getMembership().findSeat(holder.name()) != null
+        || holder.report().has(Report.Flag.CAN_COORDINATE)) {
+      return RequestResult.reject(holder.name() + " has a more up-to-date log");
+    }
+    imageFetcher.copyLog(holder.peer());
+    return RequestResult.reject("copying the more up-to-date log of " + holder.name());
   }
 
   /** Moves this volume to a successor history of {@code epoch}, and returns a description. */
