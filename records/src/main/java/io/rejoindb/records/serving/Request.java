@@ -203,7 +203,7 @@ public final class Request {
   /** Keeps this process from executing the later writes of the request's pipeline. */
   void markRedirected(IntFunction<Reply> replyForSlot) {
     if (isWrite && sequence != null) {
-      sequence.markRedirected(number, replyForSlot);
+      sequence.markRedirected(replyForSlot);
     }
   }
 

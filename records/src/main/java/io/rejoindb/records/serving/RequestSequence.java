@@ -29,8 +29,6 @@ public final class RequestSequence {
   /** The reply, by slot, that the latest redirected write got. */
   private @Nullable IntFunction<Reply> redirection;
 
-  private long lastRedirectedNumber;
-
   /** The last request that may be in one pipeline with that write, or {@code NONE} until known. */
   private long redirectionEndNumber;
 
@@ -86,19 +84,14 @@ public final class RequestSequence {
     return redirectionEndNumber == NONE;
   }
 
-  public long getLastRedirectedNumber() {
-    return lastRedirectedNumber;
-  }
-
   /** Declares that writes added from now on are in no pipeline with a redirected one. */
   public void endRedirection() {
     redirectionEndNumber = Math.min(redirectionEndNumber, lastNumber);
   }
 
-  void markRedirected(long number, IntFunction<Reply> replyForSlot) {
+  void markRedirected(IntFunction<Reply> replyForSlot) {
     if (!hasIndependentWrites) {
       redirection = replyForSlot;
-      lastRedirectedNumber = number;
       redirectionEndNumber = NONE;
     }
   }

@@ -66,7 +66,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     channel.config().setRecvByteBufAllocator(input);
     reader = new RequestReader(client, input, this::onMemoryAvailable);
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
-    pipelineRefusal = new PipelineRefusal(channel, client.sequence, reader, this::advance);
+    pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
     writer =
         new ReplyWriter(channel, client, output, pipelineRefusal::withholdReply, this::advance);
     stallMonitor = new StallMonitor(client, reader, writer, output);

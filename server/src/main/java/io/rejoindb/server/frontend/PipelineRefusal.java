@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>RESP does not mark that end, and the rest of the pipeline may still be in transit. The refusal
  * is therefore withheld until the client pauses between two requests: whatever it has sent without
- * knowing of the refusal is refused, and a retry never is.
+ * knowing of the refusal is refused, and a retry never is. If the client never pauses, no later
+ * write is known to be outside the pipeline, so the connection ends with the refusal.
  *
  * <p>A redirection is sent at once, and the same checks find the end of its pipeline. A refusal
  * starts only if this process would execute a write before that end.
@@ -28,20 +29,20 @@ final class PipelineRefusal {
   private static final int MAX_BOUNDARY_CHECK_COUNT = 50;
 
   private final Channel channel;
+  private final ClientState client;
   private final RequestSequence sequence;
   private final RequestReader reader;
   private final Runnable onChange;
   private boolean isActive;
   private @Nullable ScheduledFuture<?> scheduledCheck;
-  private long lastRedirectedNumber;
   private int silentCheckCount;
   private int boundaryCheckCount;
 
   /** {@code onChange} runs after each check, and must call {@link #scheduleCheck}. */
-  PipelineRefusal(
-      Channel channel, RequestSequence sequence, RequestReader reader, Runnable onChange) {
+  PipelineRefusal(Channel channel, ClientState client, RequestReader reader, Runnable onChange) {
     this.channel = channel;
-    this.sequence = sequence;
+    this.client = client;
+    this.sequence = client.sequence;
     this.reader = reader;
     this.onChange = onChange;
   }
@@ -74,10 +75,6 @@ final class PipelineRefusal {
    * Schedules the next check, unless only further progress of the connection can change its result.
    */
   void scheduleCheck() {
-    if (!isActive && lastRedirectedNumber != sequence.getLastRedirectedNumber()) {
-      lastRedirectedNumber = sequence.getLastRedirectedNumber();
-      boundaryCheckCount = 0;
-    }
     if ((isActive || sequence.isRedirectionOpen())
         && scheduledCheck == null
         && !reader.hasInput()
@@ -102,15 +99,13 @@ final class PipelineRefusal {
     boolean isAtBoundary = reader.isBetweenRequests();
     silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
     boundaryCheckCount += isAtBoundary ? 1 : 0;
-    if (isAtBoundary
-        && (silentCheckCount >= PAUSE_CHECK_COUNT
-            || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
-      if (isActive) {
-        isActive = false;
-        sequence.endRefusal();
-      } else {
-        sequence.endRedirection();
-      }
+    boolean hasPaused = isAtBoundary && silentCheckCount >= PAUSE_CHECK_COUNT;
+    if (isActive && (hasPaused || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
+      client.isQuitting |= !hasPaused;
+      isActive = false;
+      sequence.endRefusal();
+    } else if (hasPaused) {
+      sequence.endRedirection();
     }
     onChange.run();
   }

@@ -1,11 +1,12 @@
 package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.IOException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,6 +83,34 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
+  void closesAConnectionThatDoesNotPauseDuringARefusal() throws Exception {
+    startLeader();
+
+    client.send(OVERSIZED_SET);
+    sendWithoutPause("INCR b");
+
+    try (var otherClient = server.connect()) {
+      assertThat(otherClient.call("GET b")).isEqualTo("nil");
+    }
+    assertThat(listCodes(client.receive(2))).containsExactly("-ERR", "-NOTAPPLIED");
+  }
+
+  @Test
+  void redirectionCoversAWriteBehindManyOtherCommands() throws Exception {
+    startFollower();
+    server.setLeader("orders-0-1");
+    assertThat(client.call("GET b")).startsWith("-MOVED");
+    client.send("SET b 1");
+    int pingCount = sendWithoutPause("PING");
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
+
+    client.sendRaw("SET {b}done 1\r\n");
+
+    assertThat(client.receive(pingCount + 2).getLast()).startsWith("-MOVED");
+  }
+
+  @Test
   void independentWritesPassARedirection() throws IOException {
     redirectWriteAndBecomeLeader("CLIENT CAPA independent-writes");
 
@@ -99,6 +128,31 @@ class PipelineRefusalTest extends FrontendTestBase {
     assertThat(listCodes(replies)).containsExactly("OK", "-ERR", "OK");
   }
 
+  /**
+   * Repeats {@code command} for a second, or until the connection is closed, and leaves a further
+   * request partly sent. Returns the number of commands.
+   */
+  private int sendWithoutPause(String command) throws IOException, InterruptedException {
+    int commandCount = 0;
+    try {
+      for (; commandCount < 200; commandCount++) {
+        long startNanos = System.nanoTime();
+        client.sendRaw(command + "\r\n");
+        Thread.sleep(5);
+        assumeNoPauseSince(startNanos);
+      }
+      client.sendRaw(" ");
+    } catch (SocketException _) {
+      // The caller checks what was applied.
+    }
+    return commandCount;
+  }
+
+  /** A longer pause of this thread ends the pipeline. */
+  private static void assumeNoPauseSince(long startNanos) {
+    assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(80).toNanos());
+  }
+
   /** Leaves a second write partly sent. */
   private void redirectWriteAndBecomeLeader(String... handshakeCommands) throws IOException {
     startFollower();
@@ -108,8 +162,7 @@ class PipelineRefusalTest extends FrontendTestBase {
     long startNanos = System.nanoTime();
     assertThat(client.call("SET b 1")).startsWith("-MOVED");
     client.sendRaw("SET {b}done");
-    // A longer pause of this thread ends the pipeline.
-    assumeThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(80));
+    assumeNoPauseSince(startNanos);
     server.setLeader("orders-0-0");
     server.replica.startServing();
   }

@@ -36,6 +36,9 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
 
   private static final long MAX_READ_PAUSE = 800 * MILLISECOND;
 
+  /** After this time, a server closes a connection whose client has not paused in a refusal. */
+  private static final long MAX_REFUSAL_MILLIS = 500;
+
   private final Environment environment;
   private final SeededRandom random;
   private final HistoryChecker checker;
@@ -150,7 +153,9 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                host.checkClosedConnection();
+                if (!history.hasRefusalDelayedBy(MAX_REFUSAL_MILLIS)) {
+                  host.checkClosedConnection();
+                }
                 close();
               }
             });

@@ -22,6 +22,7 @@ public final class ConnectionHistory {
   private final List<Operation> operations = new ArrayList<>();
   private final List<Operation> watches = new ArrayList<>();
   private int repliedCount;
+  private long maxRefusalDelayMillis;
 
   public ConnectionHistory(String name, EventLoop loop, boolean hasIndependentWrites) {
     this.name = name;
@@ -32,6 +33,11 @@ public final class ConnectionHistory {
   /** Returns the operations without a reply, oldest first. */
   public List<Operation> listPendingOperations() {
     return operations.subList(repliedCount, operations.size());
+  }
+
+  /** Returns whether a refusal that stops later writes has taken at least {@code delayMillis}. */
+  public boolean hasRefusalDelayedBy(long delayMillis) {
+    return !hasIndependentWrites && maxRefusalDelayMillis >= delayMillis;
   }
 
   List<Operation> addPipeline(List<Operation.Content> contents) {
@@ -61,6 +67,10 @@ public final class ConnectionHistory {
   Operation addReply(Reply reply) {
     Operation operation = operations.get(repliedCount++);
     operation.reply = reply;
+    if (operation.content.isWrite() && !operation.hasResult()) {
+      long delayMillis = ProcessClocks.getCorrectMillis(loop) - operation.pipeline.sendTimeMillis;
+      maxRefusalDelayMillis = Math.max(maxRefusalDelayMillis, delayMillis);
+    }
     return operation;
   }
 
