@@ -2,16 +2,21 @@ package io.rejoindb.records;
 
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +26,23 @@ import org.jspecify.annotations.Nullable;
 final class LayoutValidator {
   private final GroupSettings configured;
   private volatile @Nullable GroupSettings replicated;
+  private final List<Consumer<SlotOwnership>> ownershipListeners = new CopyOnWriteArrayList<>();
+  private volatile SlotOwnership ownership;
 
   /** Whether the store was empty when it opened, so that all its keys arrive through the log. */
   private boolean validatesEachBatch;
 
   LayoutValidator(GroupSettings configured) {
     this.configured = configured;
+    ownership = SlotOwnership.createInitial(configured.ownedSlots());
+  }
+
+  SlotOwnership getOwnership() {
+    return ownership;
+  }
+
+  void addOwnershipListener(Consumer<SlotOwnership> listener) {
+    ownershipListeners.add(listener);
   }
 
   @Nullable GroupSettings findReplicatedSettings() {
@@ -55,6 +71,8 @@ final class LayoutValidator {
     if (isGroupStateNew) {
       validatesEachBatch =
           stored == null && findSlotWithKey(rows, 0, HashSlots.SLOT_COUNT).isEmpty();
+      ownership = OwnershipRows.readOwnership(rows, configured.ownedSlots());
+      ownershipListeners.forEach(listener -> listener.accept(ownership));
     }
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
@@ -151,6 +152,19 @@ public final class RecordService {
           }
         });
     return result;
+  }
+
+  /** Returns the applied ownership; the configured one until a store has opened. Never blocks. */
+  public SlotOwnership getOwnership() {
+    return requireNonNull(layoutValidator).getOwnership();
+  }
+
+  /**
+   * Runs {@code listener} after each change of {@link #getOwnership}, on a thread that it must not
+   * block.
+   */
+  public void addOwnershipListener(Consumer<SlotOwnership> listener) {
+    requireNonNull(layoutValidator).addOwnershipListener(listener);
   }
 
   /** Returns the applied format and settings, or null if no store has opened. Never blocks. */

@@ -3,10 +3,12 @@ package io.rejoindb.admin.protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.Settings;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LossDeclaration;
@@ -16,7 +18,9 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A request to one core that only the administrator may make. Its fields are the JSON body. */
@@ -24,13 +28,26 @@ public sealed interface AdminAction {
   /** The action types by the last segment of their path. */
   Map<String, Class<? extends AdminAction>> TYPES_BY_NAME =
       Map.of(
-          "install-plan", InstallPlan.class,
-          "activate-plan", ActivatePlan.class,
-          "declare-lost", DeclareLost.class,
-          "force-recover", ForceRecover.class,
-          "transfer-leadership", TransferLeadership.class,
-          "replace-member", ReplaceMember.class,
-          "update-group", UpdateGroup.class);
+          "install-plan",
+          InstallPlan.class,
+          "activate-plan",
+          ActivatePlan.class,
+          "declare-lost",
+          DeclareLost.class,
+          "force-recover",
+          ForceRecover.class,
+          "transfer-leadership",
+          TransferLeadership.class,
+          "replace-member",
+          ReplaceMember.class,
+          "update-group",
+          UpdateGroup.class,
+          "move-slots",
+          MoveSlots.class,
+          "abort-move",
+          AbortMove.class,
+          "claim-slots",
+          ClaimSlots.class);
 
   /** Runs the action; only the core's thread may call this. */
   RequestResult applyTo(Replica replica);
@@ -116,6 +133,46 @@ public sealed interface AdminAction {
     @Override
     public RequestResult applyTo(Replica replica) {
       return replica.replaceMember(oldName, newName);
+    }
+  }
+
+  /** An action that the core only accepts or rejects, and that the record service then commits. */
+  sealed interface SlotAction extends AdminAction {
+    @Override
+    default RequestResult applyTo(Replica replica) {
+      return replica.getStatus().serving()
+          ? RequestResult.accept("this member leads")
+          : RequestResult.reject("this member is not the serving leader");
+    }
+  }
+
+  /**
+   * Starts a move from this group, unless the same one runs. The result's detail is the move's id.
+   */
+  record MoveSlots(SlotSet slots, GroupId target) implements SlotAction {
+    public MoveSlots {
+      requireNonNull(slots, "slots is missing");
+      requireNonNull(target, "target is missing");
+    }
+  }
+
+  /** Aborts a move from this group, unless its slots have been released. */
+  record AbortMove(UUID moveId) implements SlotAction {
+    public AbortMove {
+      requireNonNull(moveId, "move_id is missing");
+    }
+  }
+
+  /**
+   * Compares this group's slots with those of the other groups. That confirms the slots of a new
+   * history, and adopts {@code orphanedSlots}, which may be empty.
+   *
+   * @param lostGroups are not asked; the administrator asserts that they serve nothing
+   */
+  record ClaimSlots(SlotSet orphanedSlots, List<GroupId> lostGroups) implements SlotAction {
+    public ClaimSlots {
+      requireNonNull(orphanedSlots, "orphaned_slots is missing");
+      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
     }
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
  * @param cores one entry for each group whose consensus core runs in the process
  * @param configuration null from release 0.1.0
+ * @param slots null from a witness, and from release 0.1.0
  */
 public record ProcessStatus(
     MemberName name,
@@ -20,7 +21,8 @@ public record ProcessStatus(
     String detail,
     List<Core> cores,
     @Nullable SnapshotCopy snapshotCopy,
-    @Nullable ProcessConfiguration configuration) {
+    @Nullable ProcessConfiguration configuration,
+    @Nullable SlotsReport slots) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,

@@ -25,7 +25,7 @@ public final class EntryPayload {
   static final byte KIND_CHANGES = 1;
   static final byte KIND_DIGEST_MARKER = 2;
 
-  /** Changes that include the row of the group's settings. */
+  /** Changes that include the group's settings or its ownership. */
   static final byte KIND_GROUP_UPDATE = 3;
 
   static final int CHANGES_OFFSET = 2 + Integer.BYTES;
@@ -80,7 +80,9 @@ public final class EntryPayload {
 
   static byte[] encodeChanges(GroupFormat format, List<RowChange> changes) {
     for (RowChange change : changes) {
-      if (change.key().bytes()[0] == RowFamily.GROUP_SETTINGS.getPrefix()) {
+      byte family = change.key().bytes()[0];
+      if (family == RowFamily.GROUP_SETTINGS.getPrefix()
+          || family == RowFamily.OWNERSHIP.getPrefix()) {
         return encode(format, KIND_GROUP_UPDATE, changes);
       }
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.GroupSettings;
-import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -39,19 +38,14 @@ public record GroupState(GroupFormat format, @Nullable GroupSettings settings) {
     out.writeInt(settings.dimensions().groupCount());
     out.writeInt(settings.dimensions().groupSize());
     out.writeInt(settings.dimensions().witnessesPerGroup());
-    out.writeList(
-        settings.ownedSlots(),
-        (_, range) -> {
-          out.writeInt(range.first());
-          out.writeInt(range.last());
-        });
+    out.writeList(settings.ownedSlots(), OwnershipRows::encodeRange);
     out.writeLong(settings.tokenWindowMillis());
   }
 
   private static GroupSettings readSettings(Decoder in) {
     return new GroupSettings(
         new ClusterDimensions(in.readInt(), in.readInt(), in.readInt()),
-        in.readList(_ -> new SlotRange(in.readInt(), in.readInt())),
+        in.readList(OwnershipRows::decodeRange),
         in.readLong());
   }
 }

@@ -16,6 +16,8 @@ public enum RowFamily {
   GROUP_SETTINGS('g'),
   /** The keyspace's counters and clock. */
   METADATA('m'),
+  /** The slots that the group owns, and its moves. */
+  OWNERSHIP('o'),
   /** One row for each key, ordered by slot and key. */
   RECORD('r'),
   /** The replies that {@code RJ.ONCE} remembers. */

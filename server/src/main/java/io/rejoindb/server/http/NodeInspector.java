@@ -3,6 +3,7 @@ package io.rejoindb.server.http;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a node's cores, in the terms of the administration protocol. */
 final class NodeInspector {
@@ -57,7 +59,18 @@ final class NodeInspector {
         state.reason(),
         cores,
         snapshotCopy,
-        getConfiguration());
+        getConfiguration(),
+        findSlotsReport());
+  }
+
+  private @Nullable SlotsReport findSlotsReport() {
+    RecordService records = node.findRecordService();
+    if (records == null) {
+      return null;
+    }
+    GroupId group = node.getGroups().getFirst();
+    return new SlotsReport(
+        group, node.getView(group).isServing(), records.getOwnership(), List.of());
   }
 
   private ProcessConfiguration getConfiguration() {

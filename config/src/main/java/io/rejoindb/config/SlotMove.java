@@ -1,0 +1,58 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import java.util.UUID;
+
+/**
+ * One group's part in an unfinished move.
+ *
+ * @param peer the other group: the source in an import, and otherwise the target
+ * @param sourceHistory the source's history when the move began
+ * @param epoch the ownership epoch that the slots get
+ * @param freezeNumber counts the source's freezes; at the target, the one that it is ready for
+ */
+public record SlotMove(
+    UUID id,
+    SlotSet slots,
+    GroupId peer,
+    HistoryId sourceHistory,
+    long epoch,
+    Step step,
+    int freezeNumber) {
+  /** The order is part of the disk format. */
+  public enum Step {
+    /** The source serves the slots while it copies them. */
+    EXPORTING,
+    /** The source holds the requests for the slots. */
+    FROZEN,
+    /**
+     * The source has given the slots away, and keeps their rows until the target has acquired them.
+     */
+    RELEASED,
+
+    /** The target receives rows, which no command sees. */
+    IMPORTING,
+    /** The target has all rows, and holds requests until it learns the source's decision. */
+    READY,
+    /** The group deletes the rows of slots that it has given away, or will not get. */
+    DROPPING
+  }
+
+  public SlotMove withStep(Step nextStep) {
+    return withStep(nextStep, freezeNumber);
+  }
+
+  public SlotMove withStep(Step nextStep, int nextFreezeNumber) {
+    return new SlotMove(id, slots, peer, sourceHistory, epoch, nextStep, nextFreezeNumber);
+  }
+
+  public boolean isImport() {
+    return step == Step.IMPORTING || step == Step.READY;
+  }
+
+  /** Returns whether this group is the source, and may still release the slots or abort. */
+  public boolean isUndecided() {
+    return step == Step.EXPORTING || step == Step.FROZEN;
+  }
+}

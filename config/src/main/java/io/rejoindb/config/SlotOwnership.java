@@ -1,0 +1,141 @@
+package io.rejoindb.config;
+
+import io.rejoindb.consensus.model.GroupId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of one group at one position of its log. See docs/slot-moves.md.
+ *
+ * @param revision counts the changes within one history
+ * @param assignments sorted and disjoint; they omit the slots that the group has never owned
+ * @param aborts the latest moves that this group has aborted as their source, oldest first
+ * @param needsConfirmation whether the group is in a new history, and serves nothing until it has
+ *     compared its slots with those of the other groups
+ */
+public record SlotOwnership(
+    long revision,
+    List<SlotAssignment> assignments,
+    List<SlotMove> moves,
+    List<Abort> aborts,
+    boolean needsConfirmation) {
+  private static final int MAX_ABORT_COUNT = 16;
+
+  /** Why a move was aborted. */
+  public record Abort(UUID moveId, String reason) {}
+
+  public SlotOwnership {
+    assignments = List.copyOf(assignments);
+    moves = List.copyOf(moves);
+    aborts = List.copyOf(aborts);
+  }
+
+  public static SlotOwnership createInitial(List<SlotRange> slots) {
+    return new SlotOwnership(
+        0,
+        slots.stream().map(range -> new SlotAssignment(range, 0, null)).toList(),
+        List.of(),
+        List.of(),
+        false);
+  }
+
+  public @Nullable SlotAssignment findAssignment(int slot) {
+    int index = SlotSet.findIndex(assignments, SlotAssignment::slots, slot);
+    return index < 0 ? null : assignments.get(index);
+  }
+
+  /** Returns the epoch of {@code slot}, or -1 if the group has never owned it. */
+  public long getEpoch(int slot) {
+    SlotAssignment assignment = findAssignment(slot);
+    return assignment == null ? -1 : assignment.epoch();
+  }
+
+  /** Returns the highest {@link #getEpoch} of {@code slots}. */
+  public long getHighestEpoch(SlotSet slots) {
+    return slots.toBits().stream().mapToLong(this::getEpoch).max().orElse(-1);
+  }
+
+  public boolean ownsSlot(int slot) {
+    SlotAssignment assignment = findAssignment(slot);
+    return assignment != null && assignment.isOwned();
+  }
+
+  /**
+   * Returns whether the group owns or imports {@code slot}, so that its leader decides who serves
+   * it.
+   */
+  public boolean acceptsSlot(int slot) {
+    return ownsSlot(slot)
+        || moves.stream().anyMatch(move -> move.isImport() && move.slots().contains(slot));
+  }
+
+  public SlotSet getOwnedSlots() {
+    return selectSlots(SlotAssignment::isOwned);
+  }
+
+  public SlotSet selectSlots(Predicate<SlotAssignment> filter) {
+    return new SlotSet(assignments.stream().filter(filter).map(SlotAssignment::slots).toList());
+  }
+
+  public @Nullable SlotMove findMove(UUID moveId) {
+    for (SlotMove move : moves) {
+      if (move.id().equals(moveId)) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  public List<SlotMove> listMoves(SlotSet slots) {
+    return moves.stream().filter(move -> move.slots().intersects(slots)).toList();
+  }
+
+  /**
+   * Returns a copy in which {@code slots} belong to {@code recipient}, or with null, to this group.
+   */
+  public SlotOwnership assignSlots(SlotSet slots, long epoch, @Nullable GroupId recipient) {
+    BitSet assigned = slots.toBits();
+    List<SlotAssignment> parts = new ArrayList<>();
+    slots.ranges().forEach(range -> parts.add(new SlotAssignment(range, epoch, recipient)));
+    for (SlotAssignment old : assignments) {
+      for (int first = assigned.nextClearBit(old.slots().first()); first <= old.slots().last(); ) {
+        int end = assigned.nextSetBit(first);
+        int last = end < 0 ? old.slots().last() : Math.min(old.slots().last(), end - 1);
+        parts.add(new SlotAssignment(new SlotRange(first, last), old.epoch(), old.recipient()));
+        first = assigned.nextClearBit(last + 1);
+      }
+    }
+    parts.sort(Comparator.comparingInt(part -> part.slots().first()));
+    return new SlotOwnership(revision + 1, parts, moves, aborts, needsConfirmation);
+  }
+
+  /** Returns a copy with {@code move}, which replaces any move with its id. */
+  public SlotOwnership withMove(SlotMove move) {
+    List<SlotMove> updated = new ArrayList<>(withoutMove(move.id()).moves);
+    updated.add(move);
+    return new SlotOwnership(revision + 1, assignments, updated, aborts, needsConfirmation);
+  }
+
+  public SlotOwnership withoutMove(UUID moveId) {
+    List<SlotMove> updated = moves.stream().filter(move -> !move.id().equals(moveId)).toList();
+    return new SlotOwnership(revision + 1, assignments, updated, aborts, needsConfirmation);
+  }
+
+  public SlotOwnership withAbort(Abort abort) {
+    List<Abort> updated =
+        Stream.concat(
+                aborts.stream().skip(aborts.size() < MAX_ABORT_COUNT ? 0 : 1), Stream.of(abort))
+            .toList();
+    return new SlotOwnership(revision + 1, assignments, moves, updated, needsConfirmation);
+  }
+
+  public SlotOwnership withNeedsConfirmation(boolean isNeeded) {
+    return new SlotOwnership(revision + 1, assignments, moves, aborts, isNeeded);
+  }
+}
