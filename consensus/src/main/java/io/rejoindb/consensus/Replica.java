@@ -23,6 +23,8 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
@@ -31,6 +33,7 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +124,12 @@ public final class Replica {
    */
   public void confirmRead(ServingSession session, ReadCallback callback) {
     getDataMember().leadership.confirmRead(session, callback);
+  }
+
+  /** Reads committed entries. The callback runs once, also if {@code session} has ended. */
+  public void queryEntries(
+      ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+    getDataMember().entryStream.addQuery(session, query, callback);
   }
 
   /**

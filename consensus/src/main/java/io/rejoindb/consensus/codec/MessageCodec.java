@@ -22,6 +22,8 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.message.Message.Announcement;
 import io.rejoindb.consensus.message.Message.Append;
 import io.rejoindb.consensus.message.Message.AppendResponse;
+import io.rejoindb.consensus.message.Message.LogRequest;
+import io.rejoindb.consensus.message.Message.LogResponse;
 import io.rejoindb.consensus.message.Message.Mismatch;
 import io.rejoindb.consensus.message.Message.Ping;
 import io.rejoindb.consensus.message.Message.Pong;
@@ -55,7 +57,9 @@ public final class MessageCodec {
     PREPARE,
     PROMISE,
     PING,
-    PONG
+    PONG,
+    LOG_REQUEST,
+    LOG_RESPONSE
   }
 
   private static final Type[] TYPES = Type.values();
@@ -78,7 +82,7 @@ public final class MessageCodec {
           Prepare _,
           Promise _ ->
           PeerProtocol.V1;
-      case Ping _, Pong _ -> PeerProtocol.V2;
+      case Ping _, Pong _, LogRequest _, LogResponse _ -> PeerProtocol.V2;
     };
   }
 
@@ -200,6 +204,16 @@ public final class MessageCodec {
         out.writeEnum(Type.PONG);
         out.writeLong(pong.sendTime());
       }
+      case LogRequest request -> {
+        out.writeEnum(Type.LOG_REQUEST);
+        writePosition(out, request.after());
+        out.writeInt(request.maxByteCount());
+      }
+      case LogResponse response -> {
+        out.writeEnum(Type.LOG_RESPONSE);
+        writePosition(out, response.after());
+        writeEntries(out, response.entries());
+      }
       case Promise promise -> {
         out.writeEnum(Type.PROMISE);
         writeReport(out, promise.report());
@@ -246,6 +260,8 @@ public final class MessageCodec {
       case PREPARE -> new Prepare(readGenerationId(in), readPosition(in));
       case PROMISE -> new Promise(readReport(in));
       case PING -> new Ping(in.readLong(), in.readLong(), readLatencies(in));
+      case LOG_REQUEST -> new LogRequest(readPosition(in), in.readInt());
+      case LOG_RESPONSE -> new LogResponse(readPosition(in), readEntries(in));
       case PONG -> new Pong(in.readLong());
     };
   }

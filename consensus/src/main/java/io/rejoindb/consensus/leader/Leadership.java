@@ -87,6 +87,10 @@ public final class Leadership {
     return session != null;
   }
 
+  public boolean isServing(ServingSession callerSession) {
+    return callerSession.equals(session);
+  }
+
   /** Returns the process that this one has just handed over to, and which may not lead yet. */
   public @Nullable Peer findSuccessor() {
     return successorTimer.isRunning() ? successor : null;

@@ -243,9 +243,12 @@ public final class ReplicatedLog implements LogView {
         });
   }
 
-  /** Frees the durable entries up to {@code consumedIndex}, and more if the cache is too large. */
-  public void evictEntries(LogIndex consumedIndex) {
-    cache.evict(durableIndex.min(consumedIndex), 0);
+  /**
+   * Frees the durable entries up to {@code consumedIndex} that exceed {@code retainedByteCount},
+   * and more if the cache is too large.
+   */
+  public void evictEntries(LogIndex consumedIndex, long retainedByteCount) {
+    cache.evict(durableIndex.min(consumedIndex), retainedByteCount);
     cache.evict(durableIndex, MAX_CACHED_BYTE_COUNT);
   }
 

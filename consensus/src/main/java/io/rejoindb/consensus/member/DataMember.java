@@ -35,6 +35,8 @@ import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.stream.EntryStream;
+import io.rejoindb.consensus.stream.PeerLogReader;
 import java.util.Set;
 
 /** A member that stores the log, and so can lead and coordinate. */
@@ -49,6 +51,7 @@ public final class DataMember implements MemberBehavior {
   public final Coordinator coordinator;
   public final PlanActivation activation;
   public final HealthMonitor health;
+  public final EntryStream entryStream;
 
   private final SharedComponents shared;
   private final ReplicaState state;
@@ -58,6 +61,7 @@ public final class DataMember implements MemberBehavior {
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
   private final PeerProber prober;
+  private final PeerLogReader peerLogs;
   private final LeaderHealth leaderHealth;
   private boolean warm;
 
@@ -153,6 +157,8 @@ public final class DataMember implements MemberBehavior {
             new ForcedRecovery(
                 state, timers, shared.events(), shared.ports().random(), imageFetcher),
             leadership::startAfterRecovery);
+    peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
+    entryStream = new EntryStream(timers, log, leadership, peerLogs);
     activation = new PlanActivation(state, shared.events(), log);
   }
 
@@ -168,6 +174,8 @@ public final class DataMember implements MemberBehavior {
       case Message.Promise promise -> coordinator.onPromise(sender, envelope.term(), promise);
       case Message.Ping ping -> prober.onPing(sender, ping);
       case Message.Pong pong -> prober.onPong(sender, pong);
+      case Message.LogRequest request -> peerLogs.onRequest(sender, request);
+      case Message.LogResponse response -> peerLogs.onResponse(sender, response);
       default -> {}
     }
   }
@@ -199,6 +207,7 @@ public final class DataMember implements MemberBehavior {
     log.pruneMemberships();
 
     imageFetcher.tick();
+    peerLogs.tick();
     health.tick();
     leaderHealth.tick();
     campaign.tick();
@@ -218,7 +227,8 @@ public final class DataMember implements MemberBehavior {
     } else {
       applier.flushFullBatch();
     }
-    log.evictEntries(sentIndex.min(applier.getSubmittedIndex()));
+    entryStream.flush();
+    log.evictEntries(sentIndex.min(applier.getSubmittedIndex()), entryStream.getCachedByteCount());
   }
 
   @Override

@@ -117,4 +117,10 @@ public sealed interface Message {
   record Ping(long sendTime, long retransmissionNanos, Latencies latencies) implements Message {}
 
   record Pong(long sendTime) implements Message {}
+
+  /** Asks a data member for the committed entries that follow {@code after}. */
+  record LogRequest(LogPosition after, int maxByteCount) implements Message {}
+
+  /** Answers a {@link LogRequest}, without entries if the sender's log lacks them. */
+  record LogResponse(LogPosition after, List<LogEntry> entries) implements Message {}
 }

@@ -1,8 +1,11 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import java.util.function.Consumer;
 
 /** What the record service needs from the consensus core. Any thread may call it. */
 public interface ServingPort extends ExecutionListener {
@@ -11,4 +14,13 @@ public interface ServingPort extends ExecutionListener {
 
   /** Calls {@code Replica.confirmRead}. */
   void confirmRead(ServingSession session, ReadCallback callback);
+
+  /**
+   * Calls {@code Replica.queryEntries}. The callback runs once, on the core's thread, and must pass
+   * any decoding on to a worker. The default is for a host without a log.
+   */
+  default void queryEntries(
+      ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+    callback.accept(EntryQueryResult.Failure.UNAVAILABLE);
+  }
 }

@@ -6,6 +6,8 @@ import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
@@ -137,6 +139,20 @@ public final class Core implements CoreExecutor {
           } else {
             ReadCallback tracked = pendingRequests.trackRead(callback);
             driver.runEvent(replica -> replica.confirmRead(session, tracked));
+          }
+        });
+  }
+
+  /** See {@link Replica#queryEntries}. The callback runs even if the core stops. */
+  public void queryEntries(
+      ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+    host.getEventLoop()
+        .execute(() -> {
+          if (!session.equals(view.session())) {
+            callback.accept(EntryQueryResult.Failure.UNAVAILABLE);
+          } else {
+            Consumer<EntryQueryResult> tracked = pendingRequests.trackQuery(callback);
+            driver.runEvent(replica -> replica.queryEntries(session, query, tracked));
           }
         });
   }

@@ -2,14 +2,16 @@ package io.rejoindb.server.core;
 
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
- * The proposals and read confirmations that a core has not answered, so that they still get an
- * outcome when the core is dropped. Confined to the event loop.
+ * The proposals, read confirmations and entry queries that a core has not answered, so that they
+ * still get an outcome when the core is dropped. Confined to the event loop.
  */
 final class PendingRequests {
   private interface Request {
@@ -28,6 +30,12 @@ final class PendingRequests {
     TrackedRead read = new TrackedRead(callback);
     requests.add(read);
     return read;
+  }
+
+  Consumer<EntryQueryResult> trackQuery(Consumer<EntryQueryResult> callback) {
+    TrackedQuery tracked = new TrackedQuery(callback);
+    requests.add(tracked);
+    return tracked;
   }
 
   /** Ends each proposal with an unknown outcome and rejects each read, in submission order. */
@@ -68,6 +76,26 @@ final class PendingRequests {
     @Override
     public void abandon() {
       onOutcomeUnknown();
+    }
+  }
+
+  private final class TrackedQuery implements Request, Consumer<EntryQueryResult> {
+    private final Consumer<EntryQueryResult> callback;
+
+    TrackedQuery(Consumer<EntryQueryResult> callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void accept(EntryQueryResult result) {
+      if (requests.remove(this)) {
+        callback.accept(result);
+      }
+    }
+
+    @Override
+    public void abandon() {
+      accept(EntryQueryResult.Failure.UNAVAILABLE);
     }
   }
 

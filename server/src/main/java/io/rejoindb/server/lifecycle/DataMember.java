@@ -12,6 +12,8 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
@@ -52,6 +54,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,6 +277,12 @@ final class DataMember implements Member {
     @Override
     public void confirmRead(ServingSession session, ReadCallback callback) {
       requireNonNull(core).confirmRead(session, callback);
+    }
+
+    @Override
+    public void queryEntries(
+        ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+      requireNonNull(core).queryEntries(session, query, callback);
     }
   }
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   private final Executor coreLoop;
   private final ServingHosts.Listener listener;
   private final List<ClientRequest> pendingRequests = new ArrayList<>();
+  private final List<PendingQuery> pendingQueries = new ArrayList<>();
   private final List<ProposedEntry.Write> executedWrites = new ArrayList<>();
 
   /** The last entry of each session's write executor. */
@@ -35,6 +39,8 @@ final class SimulatedPort implements ServingPort, AgreedClock {
 
   private @Nullable CoreHost core;
   private long clockMillis;
+
+  private record PendingQuery(CoreHost core, Consumer<EntryQueryResult> callback) {}
 
   SimulatedPort(Cluster cluster, Executor coreLoop, ServingHosts.Listener listener) {
     this.cluster = cluster;
@@ -48,8 +54,24 @@ final class SimulatedPort implements ServingPort, AgreedClock {
 
   /** Ends the requests that a closed core has left without an outcome. */
   void abandonRequests() {
-    coreLoop.execute(
-        () -> List.copyOf(pendingRequests).forEach(ClientRequest::abandonIfCoreClosed));
+    coreLoop.execute(() -> {
+      List.copyOf(pendingRequests).forEach(ClientRequest::abandonIfCoreClosed);
+      abandonQueries();
+    });
+  }
+
+  private void abandonQueries() {
+    for (PendingQuery query : List.copyOf(pendingQueries)) {
+      if (query.core.isClosed()) {
+        completeQuery(query, EntryQueryResult.Failure.UNAVAILABLE);
+      }
+    }
+  }
+
+  private void completeQuery(PendingQuery query, EntryQueryResult result) {
+    if (pendingQueries.remove(query)) {
+      query.callback.accept(result);
+    }
   }
 
   @Override
@@ -97,6 +119,18 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   public void confirmRead(ServingSession session, ReadCallback callback) {
     ClientRequest read = cluster.createRequest(requireNonNull(core), session);
     submitRequest(read, () -> read.confirmRead(callback));
+  }
+
+  @Override
+  public void queryEntries(
+      ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+    PendingQuery pending = new PendingQuery(requireNonNull(core), callback);
+    coreLoop.execute(() -> {
+      pendingQueries.add(pending);
+      pending.core.deliver(replica ->
+          replica.queryEntries(session, query, result -> completeQuery(pending, result)));
+      abandonQueries();
+    });
   }
 
   private void submitRequest(ClientRequest request, Runnable submission) {
