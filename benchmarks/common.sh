@@ -41,11 +41,19 @@ add_default_options() {
 
 # Usage: run_bench SYSTEM OUTPUT_PREFIX OPTION...
 # Writes OUTPUT_PREFIX.{json,svg,log}. A failed run is reported and leaves no JSON.
+# With CONFIG, it measures the running members of that cluster.toml instead of a temporary group.
 run_bench() {
   local system=$1 prefix=$2 command=("$root/benchmarks/driver" "$1")
   shift 2
-  [[ $system != rejoindb ]] || command=("$root/rejoindb" bench)
-  [[ $system != baseline ]] || command=("${BASELINE:?expected a checkout}/rejoindb" bench)
+  case $system.${CONFIG:+running} in
+    rejoindb.* | baseline.*)
+      # Both builds get this build's generator and client.
+      command=(env "SYSTEM=$system" "REJOINDB_JAVA_OPTIONS=${REJOINDB_JAVA_OPTIONS:-} -Drejoindb.launcher=$root/benchmarks/run-member"
+        "$root/rejoindb" bench)
+      ;;
+    *.running) command=("$root/benchmarks/driver" load "$system") ;;
+  esac
+  [[ -z ${CONFIG:-} ]] || command+=(--config "$CONFIG")
   echo "${prefix##*/}" >&2
   if ! "${command[@]}" --json --plot "$prefix.svg" "$@" >"$prefix.json" 2>"$prefix.log"; then
     mv "$prefix.json" "$prefix.failed"

@@ -60,6 +60,12 @@ public final class BenchOptions {
       description = "Warm up until this time instead, such as 2027-01-07T12:00:00Z.")
   @Nullable Instant startTime;
 
+  @Option(
+      names = "--then-average-load",
+      paramLabel = "DURATION",
+      description = "End with a phase at an average group's rate, on the same data.")
+  Duration averageLoadDuration = Duration.ZERO;
+
   @Mixin TrafficOptions traffic;
 
   @Option(
@@ -173,6 +179,7 @@ public final class BenchOptions {
           scenario,
           load,
           duration,
+          averageLoadDuration,
           Quantities.parseByteCount(dataSize),
           Quantities.parseByteCount(backlogSize),
           !skipsCheck);

@@ -88,6 +88,12 @@ final class TrafficOptions {
       description = "Read back every key at the end, also those that only other runs wrote.")
   boolean readsAllKeys;
 
+  @Option(
+      names = "--max-read-back-keys",
+      paramLabel = "N",
+      description = "Read back only a sample of this size (default: all keys).")
+  int maxReadBackCount = Integer.MAX_VALUE;
+
   /** Returns the options; invalid ones cause an {@link IllegalArgumentException}. */
   LoadOptions.Builder createBuilder(Scenario scenario, int groupCount) {
     return LoadOptions.builder()
@@ -103,7 +109,8 @@ final class TrafficOptions {
                 ? ValueSizes.MIXED
                 : new ValueSizes.Fixed(Quantities.parseByteCount(valueSize)))
         .preload(preload)
-        .readsAllKeys(readsAllKeys);
+        .readsAllKeys(readsAllKeys)
+        .maxReadBackCount(maxReadBackCount);
   }
 
   private Pacing createPacing(Pacing.OpenLoop defaults) {

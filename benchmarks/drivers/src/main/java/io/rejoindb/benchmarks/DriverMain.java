@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       PeerCommand.Etcd.class,
       PeerCommand.Jraft.class,
+      PeerCommand.Mongo.class,
       PeerLoadCommand.class,
       InitMongoCommand.class,
       FloorCommand.class,

@@ -1,8 +1,6 @@
 package io.rejoindb.benchmarks;
 
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
-import io.rejoindb.benchmarks.peer.MongoGroupClient;
+import io.rejoindb.benchmarks.peer.MongoCluster;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
@@ -40,24 +38,7 @@ final class InitMongoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<Address> addresses = new ArrayList<>(site.listAddresses(new GroupId(group)));
     Collections.rotate(addresses, -firstMemberIndex);
-    List<Document> members = new ArrayList<>();
-    for (Address address : addresses) {
-      runCommand(address, new Document("ping", 1)); // Waits until the member listens.
-      members.add(new Document("_id", members.size()).append("host", address.toString()));
-    }
-    Document config =
-        new Document("_id", "group-" + group)
-            .append("members", members)
-            .append("settings", Document.parse(settings));
-    runCommand(addresses.getFirst(), new Document("replSetInitiate", config));
+    MongoCluster.initiateReplicaSet(group, addresses, site.findCaFile(), Document.parse(settings));
     return 0;
-  }
-
-  private void runCommand(Address address, Document command) throws IOException {
-    try (MongoClient client =
-        MongoClients.create(
-            MongoGroupClient.createSettings(List.of(address), site.findCaFile()).build())) {
-      client.getDatabase("admin").runCommand(command);
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.rejoindb.benchmarks;
 import io.rejoindb.benchmarks.peer.EtcdClient;
 import io.rejoindb.benchmarks.peer.EtcdCluster;
 import io.rejoindb.benchmarks.peer.JraftCluster;
+import io.rejoindb.benchmarks.peer.MongoCluster;
 import io.rejoindb.benchmarks.peer.PeerCluster;
 import io.rejoindb.cli.BenchOptions;
 import io.rejoindb.testbed.bench.BenchException;
@@ -30,7 +31,8 @@ abstract class PeerCommand implements Callable<Integer> {
         getSystemName(),
         1,
         benchmark -> {
-          if (benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE) {
+          if (benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE
+              && !(this instanceof Mongo)) {
             throw new BenchException(getSystemName() + " needs --workload key-value");
           }
           try (PeerCluster cluster =
@@ -59,6 +61,26 @@ abstract class PeerCommand implements Callable<Integer> {
     @Override
     PeerCluster createCluster(Path directory) throws IOException {
       return new EtcdCluster(PROGRAM, directory, attemptTimeout);
+    }
+  }
+
+  @Command(name = "mongodb", description = "Benchmark five members of the mongod on the PATH.")
+  static final class Mongo extends PeerCommand {
+    @Option(
+        names = "--connections",
+        paramLabel = "N",
+        description = "Connections, each with a thread (default: ${DEFAULT-VALUE}).")
+    int connectionCount = 256;
+
+    @Override
+    String getSystemName() {
+      return "MongoDB";
+    }
+
+    @Override
+    PeerCluster createCluster(Path directory) throws IOException {
+      return new MongoCluster(
+          Path.of(System.getProperty("mongodb.launcher")), directory, connectionCount);
     }
   }
 

@@ -65,6 +65,12 @@ final class PeerLoadCommand implements Callable<Integer> {
       description = "After which a request is sent to another etcd member (default: 500ms).")
   Duration attemptTimeout = EtcdClient.DEFAULT_ATTEMPT_TIMEOUT;
 
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Of a MongoDB client to each member (default: ${DEFAULT-VALUE}).")
+  int connectionCount = 4;
+
   @Mixin BenchOptions options;
 
   @Override
@@ -73,8 +79,10 @@ final class PeerLoadCommand implements Callable<Integer> {
   }
 
   private BenchResult runLoad(Benchmark benchmark) throws IOException, InterruptedException {
-    if (benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE || clientCount < 1) {
-      throw new BenchException("load needs --workload key-value and a positive --clients");
+    if ((peer != Peer.MONGODB && benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE)
+        || clientCount < 1) {
+      throw new BenchException(
+          "load needs a positive --clients, and except for MongoDB --workload key-value");
     }
     return switch (peer) {
       case ETCD ->
@@ -82,7 +90,7 @@ final class PeerLoadCommand implements Callable<Integer> {
               benchmark, addresses -> new EtcdClient(addresses, site.findCaFile(), attemptTimeout));
       case MONGODB ->
           runWithGroupClients(
-              benchmark, addresses -> new MongoGroupClient(addresses, site.findCaFile()));
+              benchmark, addresses -> new MongoGroupClient(addresses, site.findCaFile(), connectionCount));
       case LETTUCE -> runWithStockClients(benchmark, StockClients::addLettuceClients);
       case JEDIS -> runWithStockClients(benchmark, StockClients::addJedisClients);
     };

@@ -6,6 +6,7 @@ import io.rejoindb.testbed.bench.BenchCluster.Operation;
 import io.rejoindb.testbed.check.HistoryChecker;
 import io.rejoindb.testbed.load.CheckedLoad;
 import io.rejoindb.testbed.load.CommandSender;
+import io.rejoindb.testbed.load.Pacing;
 import io.rejoindb.testbed.report.LoadReport;
 import io.rejoindb.testbed.report.ResourceMonitor;
 import io.rejoindb.testbed.report.ResourceUsage;
@@ -42,6 +43,7 @@ public record Benchmark(
       try (CheckedLoad load = startLoad(sender, layout);
           var _ = startProgressReports(load)) {
         Thread.sleep(plan.duration());
+        runAverageLoad(load, layout);
         load.stop();
         return new BenchResult(plan.scenario(), Map.of(), readBackAndCheck(load, bulkLoader));
       }
@@ -84,9 +86,20 @@ public record Benchmark(
     try (var monitor = new ResourceMonitor(run.cluster::getProcesses);
         var _ = startProgressReports(run.load)) {
       script.execute(run);
+      runAverageLoad(run.load, run.cluster.getLayout());
       ResourceUsage usage = monitor.computeUsage();
       run.load.stop();
       return usage;
+    }
+  }
+
+  private void runAverageLoad(CheckedLoad load, ClusterLayout layout) throws InterruptedException {
+    if (plan.averageLoadDuration().isPositive()) {
+      load.startPhase("transition");
+      load.changePacing(Pacing.OpenLoop.createPeakLoad(layout.groupCount()));
+      Thread.sleep(ScenarioRun.SETTLE_TIME);
+      load.startPhase("average");
+      Thread.sleep(plan.averageLoadDuration());
     }
   }
 

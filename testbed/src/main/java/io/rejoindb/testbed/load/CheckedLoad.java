@@ -165,7 +165,7 @@ public final class CheckedLoad implements AutoCloseable {
   public void readBack(Duration retryTimeout) throws InterruptedException {
     stop();
     BitSet keySet = options.readsAllKeys() ? listAllKeys() : requests.getWrittenKeys();
-    BitSet unreadKeys = sweepKeys(keySet, requests::createReadBack, retryTimeout);
+    BitSet unreadKeys = sweepKeys(sampleKeys(keySet), requests::createReadBack, retryTimeout);
     long nowNanos = HistoryClock.getNanos();
     unreadKeys.stream()
         .forEach(index ->
@@ -199,6 +199,16 @@ public final class CheckedLoad implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private BitSet sampleKeys(BitSet keySet) {
+    int[] indexes = keySet.stream().toArray();
+    int stride = Math.ceilDiv(indexes.length, options.maxReadBackCount());
+    var sample = new BitSet();
+    for (int rank = 0; rank < indexes.length; rank += stride) {
+      sample.set(indexes[rank]);
+    }
+    return sample;
   }
 
   private BitSet listAllKeys() {

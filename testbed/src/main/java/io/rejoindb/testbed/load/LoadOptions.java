@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param onlyGroup the group that owns all keys, or null to spread them over all groups
  * @param preload whether to write every key once before the traffic starts
  * @param readsAllKeys whether the read-back includes keys that this run has not written
+ * @param maxReadBackCount beyond this many keys, the read-back is an evenly spaced sample
  * @param warmUp how long the traffic runs, recorded and checked, before it is measured
  * @param startTime when the measurement starts; if not null, it replaces {@code warmUp}
  * @param seriesInterval the resolution of the time series
@@ -30,6 +31,7 @@ public record LoadOptions(
     ValueSizes valueSizes,
     boolean preload,
     boolean readsAllKeys,
+    int maxReadBackCount,
     Duration warmUp,
     @Nullable Instant startTime,
     Duration seriesInterval,
@@ -65,6 +67,10 @@ public record LoadOptions(
     }
     if (keysPerGroup < 1) {
       throw new IllegalArgumentException("keys per group must be positive, but is " + keysPerGroup);
+    }
+    if (maxReadBackCount < 1) {
+      throw new IllegalArgumentException(
+          "the number of keys to read back must be positive, but is " + maxReadBackCount);
     }
     if (!(zipfExponent > 0 && zipfExponent < 1)) {
       throw new IllegalArgumentException(
@@ -113,6 +119,7 @@ public record LoadOptions(
     private boolean preload;
     private boolean keepsTimelines;
     private boolean readsAllKeys;
+    private int maxReadBackCount = Integer.MAX_VALUE;
     private Duration warmUp = Duration.ZERO;
     private Duration seriesInterval = Duration.ofSeconds(1);
 
@@ -178,6 +185,11 @@ public record LoadOptions(
       return this;
     }
 
+    public Builder maxReadBackCount(int maxReadBackCount) {
+      this.maxReadBackCount = maxReadBackCount;
+      return this;
+    }
+
     public Builder warmUp(Duration warmUp) {
       this.warmUp = warmUp;
       return this;
@@ -205,6 +217,7 @@ public record LoadOptions(
           valueSizes,
           preload,
           readsAllKeys,
+          maxReadBackCount,
           warmUp,
           startTime,
           seriesInterval,

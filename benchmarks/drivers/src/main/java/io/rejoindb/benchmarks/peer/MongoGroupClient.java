@@ -22,13 +22,17 @@ import io.rejoindb.testbed.history.Outcome;
 import io.rejoindb.testbed.load.CommandSender;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.bson.Document;
 import org.bson.conversions.Bson;
-import org.bson.types.Binary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +40,25 @@ import org.jspecify.annotations.Nullable;
  * linearizable reads.
  */
 public final class MongoGroupClient implements GroupClient {
-  /**
-   * The connections to each member. A pool that can grow turns a short stall into thousands of new
-   * connections, from which the primary does not recover (journal/slice.md).
-   */
-  private static final int POOL_SIZE = 4;
+  private static final int MAX_INSERT_BATCH_SIZE = 256;
 
-  private final ExecutorService executor = Executors.newFixedThreadPool(POOL_SIZE);
+  private final ExecutorService executor;
+
+  /** Partitions are created in batches, which makes a preload several times faster. */
+  private final ExecutorService insertExecutor = Executors.newFixedThreadPool(4);
+
+  private final BlockingQueue<Call> pendingInserts = new LinkedBlockingQueue<>();
   private final MongoClient client;
   private final MongoCollection<Document> collection;
 
-  /** Connects to {@code members}, with TLS if {@code caFile} is not null. */
-  public MongoGroupClient(List<Address> members, @Nullable Path caFile) throws IOException {
+  /**
+   * Connects to {@code members}, with TLS if {@code caFile} is not null. The number of connections
+   * to each is fixed: a pool that can grow turns a short stall into thousands of new connections,
+   * from which the primary does not recover (journal/slice.md).
+   */
+  public MongoGroupClient(List<Address> members, @Nullable Path caFile, int connectionCount)
+      throws IOException {
+    executor = Executors.newFixedThreadPool(connectionCount);
     client =
         MongoClients.create(
             createSettings(members, caFile)
@@ -56,7 +67,8 @@ public final class MongoGroupClient implements GroupClient {
                 .retryWrites(true)
                 .retryReads(true)
                 .timeout(RetryingSender.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .applyToConnectionPoolSettings(pool -> pool.minSize(POOL_SIZE).maxSize(POOL_SIZE))
+                .applyToConnectionPoolSettings(
+                    pool -> pool.minSize(connectionCount).maxSize(connectionCount))
                 .build());
     collection = client.getDatabase("bench").getCollection("values");
   }
@@ -77,31 +89,59 @@ public final class MongoGroupClient implements GroupClient {
 
   @Override
   public CommandSender getSender() {
-    return new RetryingSender(call -> executor.execute(() -> runAttempt(call)));
+    return new RetryingSender(call -> {
+      if (MongoOrders.isCreation(call.getCommand())) {
+        pendingInserts.add(call);
+        insertExecutor.execute(this::insertBatch);
+      } else {
+        executor.execute(() -> runAttempt(List.of(call), () -> List.of(executeCall(call))));
+      }
+    });
   }
 
   @Override
   public void close() {
     executor.close();
+    insertExecutor.close();
     client.close();
   }
 
-  private void runAttempt(Call call) {
-    if (call.isExpired()) {
-      call.failAttempt(Outcome.NOT_APPLIED, "no connection became free");
+  private void insertBatch() {
+    List<Call> calls = new ArrayList<>();
+    if (pendingInserts.drainTo(calls, MAX_INSERT_BATCH_SIZE) > 0) {
+      List<byte[][]> commands = calls.stream().map(Call::getCommand).toList();
+      runAttempt(calls, () -> new MongoOrders(collection).createPartitions(commands));
+    }
+  }
+
+  private static void runAttempt(List<Call> calls, Supplier<List<Reply>> request) {
+    if (calls.getFirst().isExpired()) {
+      calls.forEach(call -> call.failAttempt(Outcome.NOT_APPLIED, "no connection became free"));
       return;
     }
-    Reply reply;
+    Iterator<Reply> replies;
     try {
-      reply = executeCall(call);
+      replies = request.get().iterator();
     } catch (MongoException e) {
-      call.failAttempt(Outcome.UNKNOWN, e.getClass().getSimpleName() + " " + e.getCode());
+      calls.forEach(call ->
+          call.failAttempt(Outcome.UNKNOWN, e.getClass().getSimpleName() + " " + e.getCode()));
       return;
     }
-    call.completeAttempt(reply);
+    calls.forEach(call -> call.completeAttempt(replies.next()));
   }
 
   private Reply executeCall(Call call) {
+    byte[][] words = call.getCommand();
+    var orders = new MongoOrders(collection);
+    return switch (MongoOrders.decodeText(words[0])) {
+      case "RJ.TXN" -> orders.updatePartition(words);
+      case "RJ.GET" -> orders.readHeader(words);
+      case "RJ.RANGE" -> orders.readPage(words);
+      default -> executeKeyValueCall(call);
+    };
+  }
+
+  private Reply executeKeyValueCall(Call call) {
     Bson filter = Filters.eq(new String(call.getKey(), UTF_8));
     if (call.isWrite()) {
       collection.replaceOne(
@@ -109,8 +149,6 @@ public final class MongoGroupClient implements GroupClient {
       return Reply.OK;
     }
     Document document = collection.find(filter).first();
-    return document == null
-        ? Reply.NULL
-        : Reply.bulk(document.get("value", Binary.class).getData());
+    return document == null ? Reply.NULL : MongoOrders.encodeValue(document, "value");
   }
 }

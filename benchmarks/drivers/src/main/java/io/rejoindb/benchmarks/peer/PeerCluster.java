@@ -59,8 +59,12 @@ public abstract class PeerCluster implements BenchCluster, AutoCloseable {
     for (MemberName member : MEMBERS) {
       perform(Operation.START, member);
     }
+    initializeGroup();
     waitUntilHealthy(GROUP);
   }
+
+  /** Creates the group, unless the members' command lines do. */
+  protected void initializeGroup() throws IOException {}
 
   @Override
   public final ClusterLayout getLayout() {

@@ -48,6 +48,10 @@ record RetryingSender(AttemptSender attempts) implements CommandSender {
       return System.nanoTime() - deadlineNanos >= 0;
     }
 
+    byte[][] getCommand() {
+      return command;
+    }
+
     byte[] getKey() {
       return command[1];
     }
