@@ -8,6 +8,7 @@
 
 group_count=${2:?expected OUTPUT_DIRECTORY GROUP_COUNT}
 readonly THREADS_PER_GROUP=130 MIB_PER_GROUP=290 USAGE_SECONDS=30 SETTLE_SECONDS=30
+export REJOINDB_MEMORY=512MiB
 server_java_options="-XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:ActiveProcessorCount=2
   -XX:-AOTReplayTraining -XX:TrimNativeHeapInterval=0 -XX:NewSize=8m -Xms16m -Xmx128m $server_java_options"
 
@@ -47,8 +48,7 @@ cd "$output_directory"
 sed --in-place --regexp-extended '
   s/^# (heartbeat_interval) = .*/\1 = "250ms"/
   s/^# (election_timeout) = .*/\1 = "1500ms"/
-  s/^# (warm_up) = .*/\1 = false/
-  s/^# (block_cache_size) = .*/\1 = "4MiB"/' "$SITE_CONFIG"
+  s/^# (warm_up) = .*/\1 = false/' "$SITE_CONFIG"
 
 start_time=$EPOCHSECONDS
 run_on_all start

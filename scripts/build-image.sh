@@ -17,7 +17,7 @@ assemble_image() (
   mkdir -p "$work_directory"/image/{lib/native,scripts}
   cd "$work_directory/image"
   cp ../rejoindb .
-  cp -r ../scripts/find-jdk.sh ../scripts/jvm scripts/
+  cp -r ../scripts/{find-jdk.sh,size-memory.sh,jvm} scripts/
   cp ../cli/target/lib/*.jar ../cli/target/rejoindb-cli-*.jar lib/
   "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp '../cli/target/classes:../cli/target/lib/*' \
     io.rejoindb.cli.image.Desugarer lib/rejoindb-*.jar

@@ -49,6 +49,7 @@ class LauncherTest {
         List.of(
             "rejoindb",
             "scripts/find-jdk.sh",
+            "scripts/size-memory.sh",
             "scripts/select-image.sh",
             "scripts/build-image.sh",
             "scripts/jvm/common.options")) {

@@ -177,7 +177,7 @@ public final class ClusterConfig {
     List<String> knownKeys = Settings.getAll().stream().map(Setting::key).toList();
     for (List<String> keyPath : table.keyPathSet()) {
       String key = Toml.joinKeyPath(keyPath);
-      if (!knownKeys.contains(key)) {
+      if (!knownKeys.contains(key) && !Settings.REMOVED_KEYS.contains(key)) {
         throw TomlFiles.createKeyError(
             file,
             table,

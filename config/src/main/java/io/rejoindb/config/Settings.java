@@ -155,12 +155,8 @@ public final class Settings {
                   "How long RJ.ONCE remembers a token's reply. At least 10s. Run apply-config after changing it.")
               .map(Settings::checkTokenWindow));
 
-  public static final Setting<Long> BLOCK_CACHE_SIZE =
-      register(
-          Setting.ofByteCount(
-              "records.block_cache_size",
-              "32MiB",
-              "The memory with which each replica caches blocks of its data files."));
+  /** Settings of 0.1.0 that a file may still have. They have no effect. */
+  static final List<String> REMOVED_KEYS = List.of("records.block_cache_size");
 
   private Settings() {}
 

@@ -69,6 +69,13 @@ class ClusterConfigTest {
   }
 
   @Test
+  void acceptsARemovedSetting() throws IOException {
+    ClusterConfig config = load(MINIMAL + "[records]\nblock_cache_size = \"1GiB\"\n");
+
+    assertThat(config.getLayout().groupCount()).isEqualTo(4);
+  }
+
+  @Test
   void rejectsADurationWithoutUnit() {
     assertThatThrownBy(() -> load(MINIMAL + "[timing]\nelection_timeout = \"300\"\n"))
         .hasMessageContaining(":6: timing.election_timeout: expected a duration");

@@ -87,8 +87,7 @@ public final class RecordService {
     layoutValidator = configuredSettings == null ? null : new LayoutValidator(configuredSettings);
     storeFactory =
         new RocksStoreFactory(
-            options.blockCacheBytes(),
-            options.maxRowCacheBytes(),
+            options.memory(),
             configuredSettings == null ? GroupFormat.LATEST : GroupFormat.INITIAL,
             new StoreObserver());
   }

@@ -17,6 +17,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.store.MemoryPlan;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -111,7 +112,8 @@ final class TestReplica implements ServingPort, AutoCloseable {
         };
     service =
         new RecordService(
-            new RecordOptions(8 << 20, 1 << 20, maxQueueDelay, tokenPolicy, clock),
+            new RecordOptions(
+                new MemoryPlan(256 << 20, 8 << 20, 1 << 20), maxQueueDelay, tokenPolicy, clock),
             settings,
             this,
             coreLoop,

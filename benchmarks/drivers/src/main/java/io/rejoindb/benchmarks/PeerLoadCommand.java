@@ -90,7 +90,8 @@ final class PeerLoadCommand implements Callable<Integer> {
               benchmark, addresses -> new EtcdClient(addresses, site.findCaFile(), attemptTimeout));
       case MONGODB ->
           runWithGroupClients(
-              benchmark, addresses -> new MongoGroupClient(addresses, site.findCaFile(), connectionCount));
+              benchmark,
+              addresses -> new MongoGroupClient(addresses, site.findCaFile(), connectionCount));
       case LETTUCE -> runWithStockClients(benchmark, StockClients::addLettuceClients);
       case JEDIS -> runWithStockClients(benchmark, StockClients::addJedisClients);
     };

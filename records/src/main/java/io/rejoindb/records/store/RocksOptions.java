@@ -3,6 +3,7 @@ package io.rejoindb.records.store;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.storage.disk.DescriptorBudget;
+import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -21,16 +22,22 @@ import org.rocksdb.RocksMemEnv;
 /** RocksDB's settings, and the native objects behind them. */
 final class RocksOptions implements AutoCloseable {
   static final long MIN_MEMTABLE_BYTES = 4 << 20;
+  static final int MAX_MEMTABLE_COUNT = 4;
   static final int MIN_BACKGROUND_JOB_COUNT = 2;
 
+  /** Indexes and filters may take this share: rows also have the row cache and the page cache. */
+  private static final double INDEX_SHARE_OF_BLOCK_CACHE = 0.9;
+
+  private final MemoryPlan memory;
   private final LRUCache blockCache;
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options;
   private @Nullable Env memoryEnv;
   private @Nullable BackgroundIoPacer pacer;
 
-  RocksOptions(long blockCacheBytes) {
-    blockCache = new LRUCache(blockCacheBytes, 4, false, 0.5);
+  RocksOptions(MemoryPlan memory) {
+    this.memory = memory;
+    blockCache = new LRUCache(memory.blockCacheBytes(), 4, false, INDEX_SHARE_OF_BLOCK_CACHE);
     try (DBOptions databaseOptions = createDatabaseOptions();
         ColumnFamilyOptions familyOptions = createFamilyOptions()) {
       options = new Options(databaseOptions, familyOptions);
@@ -48,12 +55,16 @@ final class RocksOptions implements AutoCloseable {
             .setPinL0FilterAndIndexBlocksInCache(true));
   }
 
-  static RocksOptions createInMemory(long blockCacheBytes) {
-    RocksOptions created = new RocksOptions(blockCacheBytes);
+  static RocksOptions createInMemory(MemoryPlan memory) {
+    RocksOptions created = new RocksOptions(memory);
     Env env = new RocksMemEnv(Env.getDefault());
     created.memoryEnv = env;
     created.options.setEnv(env).setAvoidFlushDuringShutdown(true);
     return created;
+  }
+
+  MemoryPlan getMemory() {
+    return memory;
   }
 
   Options getOptions() {
@@ -110,10 +121,14 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private static ColumnFamilyOptions createFamilyOptions() {
-    return new ColumnFamilyOptions()
+    // Evicts the blocks of deleted files, so that a small store never fills the block cache. The
+    // Java API has no setter.
+    Properties properties = new Properties();
+    properties.setProperty("uncache_aggressiveness", "10000");
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setMemtableMaxRangeDeletions(256)
         .setWriteBufferSize(drawMemtableBytes(MIN_MEMTABLE_BYTES))
-        .setMaxWriteBufferNumber(4)
+        .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
         .setLevel0SlowdownWritesTrigger(40)

@@ -78,7 +78,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     source = new RowSource(database, cache, new GapIndex(database));
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
-    tuner = new WriteRateTuner(database, options.getPacer());
+    tuner = new WriteRateTuner(database, options.getPacer(), options.getMemory());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
     compactor = new StoreCompactor(database, this, tuner.getBlobCollection(), digests, listener);
   }

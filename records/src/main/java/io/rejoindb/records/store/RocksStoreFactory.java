@@ -42,27 +42,21 @@ public final class RocksStoreFactory implements StateStore.Factory {
       };
 
   private static final int SPACE_PROBE_BYTES = 1 << 20;
-  private static final long VERIFY_CACHE_BYTES = 4 << 20;
 
-  private final long blockCacheBytes;
-  private final long maxRowCacheBytes;
+  private final MemoryPlan memory;
   private final GroupFormat emptyStoreFormat;
   private final StoreListener listener;
 
   public RocksStoreFactory(
-      long blockCacheBytes,
-      long maxRowCacheBytes,
-      GroupFormat emptyStoreFormat,
-      StoreListener listener) {
+      MemoryPlan memory, GroupFormat emptyStoreFormat, StoreListener listener) {
     this.emptyStoreFormat = emptyStoreFormat;
-    this.blockCacheBytes = blockCacheBytes;
-    this.maxRowCacheBytes = maxRowCacheBytes;
+    this.memory = memory;
     this.listener = listener;
   }
 
   /** Creates a factory for tools that open or verify a store but serve no clients from it. */
   public static RocksStoreFactory createOffline() {
-    return new RocksStoreFactory(VERIFY_CACHE_BYTES, 0, GroupFormat.INITIAL, OFFLINE_LISTENER);
+    return new RocksStoreFactory(MemoryPlan.OFFLINE, GroupFormat.INITIAL, OFFLINE_LISTENER);
   }
 
   /** Does the one-time work of the first {@link #open} ahead of it. */
@@ -76,7 +70,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
     hasDatabase(disk, directory);
     LocalDisk localDisk = (LocalDisk) disk;
     try {
-      return open(new RocksOptions(blockCacheBytes), localDisk::resolve, directory);
+      return open(new RocksOptions(memory), localDisk::resolve, directory);
     } catch (IOException failure) {
       if (!RocksFailures.isUnclassified(failure)) {
         throw failure;
@@ -84,7 +78,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
       // RocksDB has no code for EDQUOT, nor for ENOSPC in its OPTIONS file. If there is space now,
       // it may have been freed since the failure.
       probeFreeSpace(disk, Disk.join(directory, "space-probe"));
-      return open(new RocksOptions(blockCacheBytes), localDisk::resolve, directory);
+      return open(new RocksOptions(memory), localDisk::resolve, directory);
     }
   }
 
@@ -100,7 +94,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
   /** Opens an empty store in RocksDB's in-memory file system. */
   public StateStore openInMemory() throws IOException {
     RocksDB.loadLibrary();
-    return open(RocksOptions.createInMemory(blockCacheBytes), Path.of("/")::resolve, "store");
+    return open(RocksOptions.createInMemory(memory), Path.of("/")::resolve, "store");
   }
 
   private StateStore open(
@@ -115,7 +109,12 @@ public final class RocksStoreFactory implements StateStore.Factory {
       AppliedStateRow state = AppliedStateRow.read(database, readOptions);
       RocksStateStore opened =
           new RocksStateStore(
-              pathResolver, database, options, state, new RowCache(maxRowCacheBytes), listener);
+              pathResolver,
+              database,
+              options,
+              state,
+              new RowCache(memory.rowCacheBytes()),
+              listener);
       if (state.state().equals(AppliedState.EMPTY) && !state.format().isAtLeast(emptyStoreFormat)) {
         opened.initializeFormat(emptyStoreFormat);
       }
@@ -149,7 +148,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
       return AppliedState.EMPTY;
     }
     String path = ((LocalDisk) disk).resolve(directory).toString();
-    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         RocksDB database = RocksDB.openReadOnly(options.getOptions(), path);
         ReadOptions readOptions = new ReadOptions()) {
       for (String liveFile : database.getLiveFiles(false).files) {
@@ -181,7 +180,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
   public static byte @Nullable [] readRow(LocalDisk disk, String directory, RowKey key)
       throws IOException {
     RocksDB.loadLibrary();
-    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         RocksDB database =
             RocksDB.openReadOnly(options.getOptions(), disk.resolve(directory).toString())) {
       return database.get(key.bytes());
@@ -202,7 +201,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
 
   private static void verifyTable(LocalDisk disk, String path) throws IOException {
     RocksDB.loadLibrary();
-    try (RocksOptions options = new RocksOptions(VERIFY_CACHE_BYTES);
+    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         SstFileReader reader =
             new SstFileReader(
                 options.getOptions().setUseDirectReads(disk.allowsDirectReads(path)))) {

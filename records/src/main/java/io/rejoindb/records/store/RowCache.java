@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.store.VersionRing.StoredVersion;
 import io.rejoindb.records.store.VersionRing.Version;
+import io.rejoindb.storage.disk.NativeMemory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RowCache {
   static final int MAX_VALUE_BYTES = 32 << 10;
 
+  /** The index of this capacity takes 256 MiB of the heap. */
+  static final long MAX_CAPACITY_BYTES = 15L << 30;
+
   private static final int STRIPE_COUNT = 1 << 14;
   private static final long INITIAL_CAPACITY_BYTES = 4 << 20;
 
@@ -36,13 +41,14 @@ final class RowCache {
   private static final int GROWTH_MISS_COUNT = 5_000;
 
   private final long maxCapacityBytes;
-  private final VersionRing ring;
+  private final LongSupplier spareBytes;
 
   /** Exists only while the cache is enabled, so that a follower pays nothing for it. */
   private volatile @Nullable Tables tables;
 
   // The lock guards the fields below, and all changes to the ring and the tables.
   private final ReentrantLock lock = new ReentrantLock();
+  private VersionRing ring;
   private long latestWriteSequence;
   private long capacityBytes;
   private long missWindowStartNanos;
@@ -57,6 +63,12 @@ final class RowCache {
   private record Tables(VersionIndex index, long[] writeSequences, int[] missedHashes) {}
 
   RowCache(long maxCapacityBytes) {
+    this(maxCapacityBytes, NativeMemory::readSpareBytes);
+  }
+
+  /** {@code spareBytes} returns the memory that the machine can give to all of its processes. */
+  RowCache(long maxCapacityBytes, LongSupplier spareBytes) {
+    this.spareBytes = spareBytes;
     this.maxCapacityBytes = maxCapacityBytes;
     ring = new VersionRing(maxCapacityBytes);
     capacityBytes = Math.min(INITIAL_CAPACITY_BYTES, maxCapacityBytes);
@@ -69,7 +81,7 @@ final class RowCache {
       return null;
     }
     long position = current.index.findPosition(key, key.hashCode());
-    return ring.readVersion(position, key.bytes().length, sequence);
+    return current.index.getRing().readVersion(position, key.bytes().length, sequence);
   }
 
   /**
@@ -140,11 +152,16 @@ final class RowCache {
     }
   }
 
-  /** Empties the cache, and enables or disables it. */
+  /** Empties the cache, shrinks it to its initial capacity, and enables or disables it. */
   void reset(boolean isEnabled) {
     lock.lock();
     try {
       ring.invalidateAll();
+      if (capacityBytes > INITIAL_CAPACITY_BYTES) {
+        ring.releaseRegion();
+        ring = new VersionRing(maxCapacityBytes);
+        capacityBytes = INITIAL_CAPACITY_BYTES;
+      }
       Tables empty = null;
       if (isEnabled) {
         VersionIndex index = new VersionIndex(ring, capacityBytes);
@@ -265,9 +282,13 @@ final class RowCache {
 
   private void growIfBusy(Tables current) {
     long nowNanos = System.nanoTime();
+    long growthBytes = Math.min(capacityBytes, maxCapacityBytes - capacityBytes);
+    // Other replicas of this machine may be growing too, so each takes at most half.
     if (nowNanos - missWindowStartNanos < TimeUnit.SECONDS.toNanos(1)
-        && capacityBytes < maxCapacityBytes) {
-      capacityBytes = Math.min(2 * capacityBytes, maxCapacityBytes);
+        && growthBytes > 0
+        && 2 * growthBytes <= spareBytes.getAsLong()
+        && ring.tryReserveRegion()) {
+      capacityBytes += growthBytes;
       VersionIndex index = current.index.createLargerCopy(capacityBytes);
       tables = new Tables(index, current.writeSequences, current.missedHashes);
     }

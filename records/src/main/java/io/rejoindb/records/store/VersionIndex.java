@@ -33,6 +33,10 @@ final class VersionIndex {
     return copy;
   }
 
+  VersionRing getRing() {
+    return ring;
+  }
+
   /** Returns the position of the newest version of {@code key}, or 0 if there is none. */
   long findPosition(RowKey key, int hash) {
     int firstCell = getFirstCell(hash);

@@ -1,5 +1,9 @@
 package io.rejoindb.records.store;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.storage.disk.NativeMemory;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -30,6 +34,10 @@ final class VersionRing {
   /** The position after the last version of each chunk. */
   private final long[] chunkEndPositions;
 
+  /** The memory of the chunks beyond the initial capacity. */
+  private @Nullable MemorySegment region;
+
+  private long usedRegionBytes;
   private long oldestChunkNumber = 1;
   private long nextChunkNumber = 1;
   private long endPosition = CHUNK_BYTES;
@@ -163,10 +171,39 @@ final class VersionRing {
     firstValidPosition = endPosition;
   }
 
+  /** Reserves the address space of all further chunks, and returns false if there is none. */
+  boolean tryReserveRegion() {
+    if (region == null) {
+      region = NativeMemory.tryReserveRegion((long) chunks.length * CHUNK_BYTES);
+    }
+    return region != null;
+  }
+
+  /**
+   * Frees the reserved memory, which is too slow for the caller's thread. Nothing may be appended
+   * afterwards.
+   */
+  void releaseRegion() {
+    invalidateAll();
+    MemorySegment released = requireNonNull(region);
+    Thread.ofPlatform()
+        .name("cache-release")
+        .daemon()
+        .start(() -> NativeMemory.releasePages(released));
+  }
+
+  private ByteBuffer allocateChunk() {
+    if (region == null) {
+      return ByteBuffer.allocateDirect(CHUNK_BYTES);
+    }
+    usedRegionBytes += CHUNK_BYTES;
+    return region.asSlice(usedRegionBytes - CHUNK_BYTES, CHUNK_BYTES).asByteBuffer();
+  }
+
   private void startChunk(long capacityBytes) {
     ByteBuffer chunk;
     if (!isFull(capacityBytes)) {
-      chunk = ByteBuffer.allocateDirect(CHUNK_BYTES).order(ByteOrder.nativeOrder());
+      chunk = allocateChunk().order(ByteOrder.nativeOrder());
     } else {
       chunk = getChunk(oldestChunkNumber++ * CHUNK_BYTES);
       firstValidPosition = Math.max(firstValidPosition, oldestChunkNumber * CHUNK_BYTES);

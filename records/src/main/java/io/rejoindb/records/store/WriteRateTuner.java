@@ -7,15 +7,22 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Sizes the memtable to about a second of writes, and more in a hot store, so that the store is
- * small while it is nearly idle and flushes large files while it is hot. Confined to the apply
- * thread.
+ * Sizes the memtable to a few seconds of writes, so that the store is small while it is nearly idle
+ * and flushes large files while it is hot. Confined to the apply thread.
  */
 final class WriteRateTuner {
-  private static final long HOT_BYTES_PER_SECOND = 64 << 20;
+  private static final int MEMTABLE_SECONDS = 4;
 
-  /** The larger it is, the more updates of a key share a flush, and the more a crash replays. */
-  private static final long HOT_MEMTABLE_BYTES = 256 << 20;
+  /** One takes writes, one is being flushed, and one absorbs a slow flush. */
+  private static final int MIN_MEMTABLE_COUNT = 3;
+
+  /**
+   * The larger a memtable, the more updates of a key share a flush, and the more a crash replays.
+   */
+  static final long MAX_TOTAL_MEMTABLE_BYTES = MIN_MEMTABLE_COUNT * (256L << 20);
+
+  /** From this memtable size on, one compaction at a time does not keep up in a large store. */
+  private static final long HOT_MEMTABLE_BYTES = 32 << 20;
 
   private static final int MAX_BACKGROUND_JOB_COUNT = 4;
   private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
@@ -28,11 +35,13 @@ final class WriteRateTuner {
   private final RocksDB database;
   private final BackgroundIoPacer pacer;
   private final BlobCollectionTuner blobCollection;
+  private final long totalMemtableBytes;
   private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
   private long windowStartNanos = System.nanoTime();
   private long windowBytes;
 
-  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer) {
+  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer, MemoryPlan memory) {
+    totalMemtableBytes = memory.memtableBytes();
     this.pacer = pacer;
     this.database = database;
     blobCollection = new BlobCollectionTuner(database);
@@ -52,11 +61,9 @@ final class WriteRateTuner {
     long bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
     long targetBytes =
         Math.clamp(
-            bytesPerSecond < HOT_BYTES_PER_SECOND
-                ? Long.highestOneBit(bytesPerSecond)
-                : HOT_MEMTABLE_BYTES,
+            Long.highestOneBit(MEMTABLE_SECONDS * bytesPerSecond),
             RocksOptions.MIN_MEMTABLE_BYTES,
-            4 * memtableBytes);
+            Math.min(4 * memtableBytes, totalMemtableBytes / MIN_MEMTABLE_COUNT));
     if (targetBytes > memtableBytes
         || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
       resizeMemtable(targetBytes);
@@ -68,12 +75,14 @@ final class WriteRateTuner {
   }
 
   private void resizeMemtable(long targetBytes) {
-    boolean isHot = targetBytes >= HOT_BYTES_PER_SECOND;
+    boolean isHot = targetBytes >= HOT_MEMTABLE_BYTES;
     int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
     try {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
               .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
+              .setMaxWriteBufferNumber(
+                  (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
               .setMaxBytesForLevelBase(
                   Math.max(MIN_BASE_LEVEL_BYTES, LEVEL0_FILE_COUNT * targetBytes))
               .build());

@@ -27,7 +27,7 @@ class BackgroundIoPacerTest {
   @Test
   @Timeout(60)
   void deletionInterruptedByCloseLosesNoRowAndFinishesAfterReopening() throws Exception {
-    try (RocksOptions options = new RocksOptions(1 << 20);
+    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         RocksDB database = openPaced(options)) {
       for (int version = 0; version < 3; version++) {
         writeRows(database, version);
@@ -35,7 +35,7 @@ class BackgroundIoPacerTest {
       database.compactRange();
     }
 
-    try (RocksOptions options = new RocksOptions(1 << 20);
+    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         RocksDB database = openPaced(options)) {
       while (countFiles(".trash") > 0) {
         Thread.sleep(10);

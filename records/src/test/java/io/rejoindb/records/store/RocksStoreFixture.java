@@ -25,7 +25,7 @@ abstract class RocksStoreFixture {
   @BeforeEach
   void openStore() throws RocksDBException {
     RocksDB.loadLibrary();
-    RocksOptions options = new RocksOptions(1 << 20);
+    RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
     options.addPacer();
     database = RocksDB.open(options.getOptions(), directory.toString());
     AppliedStateRow row = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);

@@ -84,7 +84,7 @@ class RowCacheTest {
 
   @Test
   void keepsItsRowsAndTheirUpdatesWhileItGrows() {
-    RowCache growing = new RowCache(64 << 20);
+    RowCache growing = new RowCache(64 << 20, () -> Long.MAX_VALUE);
     growing.reset(true);
     byte[] update =
         EntryPayload.encodeChanges(GroupFormat.LATEST, List.of(RowChange.put(KEY, NEW_VALUE)));
@@ -100,6 +100,24 @@ class RowCacheTest {
     assertThat(IntStream.range(0, 40_000).filter(id -> growing.containsKey(createKey(id))).count())
         .as("rows cached, of which the initial capacity holds under 4,096")
         .isGreaterThan(4_096);
+  }
+
+  @Test
+  void growsOnlyIntoSpareMemoryAndShrinksWhenDisabled() {
+    AtomicLong spareBytes = new AtomicLong(Long.MAX_VALUE);
+    RowCache growing = new RowCache(64 << 20, spareBytes::get);
+    assertThat(countRowsAfterFilling(growing)).isGreaterThan(4_096);
+
+    growing.reset(false);
+    spareBytes.set(0);
+    assertThat(countRowsAfterFilling(growing)).isBetween(2_048L, 4_096L);
+  }
+
+  private static long countRowsAfterFilling(RowCache target) {
+    target.reset(true);
+    List<RowKey> keys = IntStream.range(0, 40_000).mapToObj(RowCacheTest::createKey).toList();
+    keys.forEach(key -> target.offerValue(key, new byte[1024], 1, true));
+    return keys.stream().filter(target::containsKey).count();
   }
 
   @Test

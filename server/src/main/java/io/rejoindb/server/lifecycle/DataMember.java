@@ -120,7 +120,7 @@ final class DataMember implements Member {
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
     TokenPolicy tokenPolicy =
         new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
-    return RecordOptions.createDefault(config.get(Settings.BLOCK_CACHE_SIZE), tokenPolicy, clock);
+    return RecordOptions.createDefault(tokenPolicy, clock);
   }
 
   @Override

@@ -63,11 +63,7 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   private static RecordOptions createOptions() {
     RecordOptions defaults = RecordOptions.createDefault();
     return new RecordOptions(
-        defaults.blockCacheBytes(),
-        defaults.maxRowCacheBytes(),
-        Duration.ofMinutes(1),
-        defaults.tokenPolicy(),
-        defaults.clock());
+        defaults.memory(), Duration.ofMinutes(1), defaults.tokenPolicy(), defaults.clock());
   }
 
   synchronized void startServing() {

@@ -36,6 +36,9 @@ enum SystemCall {
   RENAME,
   UMASK,
   SETPRIORITY,
+  ALIGNED_ALLOC,
+  FREE,
+  MADVISE,
   STRERROR;
 
   static final int EWOULDBLOCK = 11;
@@ -99,8 +102,10 @@ enum SystemCall {
     MemorySegment state = Downcall.CALL_STATE.get();
     while (true) {
       long register = Downcall.invoke(address, state, first, second, third, fourth);
-      long result = this == LSEEK || this == STRERROR ? register : (int) register;
-      if (result != -1) {
+      long result =
+          this == LSEEK || this == STRERROR || this == ALIGNED_ALLOC ? register : (int) register;
+      // free returns nothing, and so leaves any value in the register.
+      if (result != -1 || this == FREE) {
         return result;
       }
       int errno = state.get(JAVA_INT, Downcall.ERRNO_OFFSET);

@@ -1,0 +1,63 @@
+# Sourced by ./rejoindb. docs/memory.md explains the sizes.
+
+min_memory_mib=512
+default_memory_mib=4096
+
+# Usage: read_cgroup_limit FILE_SYSTEM_ROOT
+# Sets limit_bytes to the limit of this process's own cgroup, or to nothing. An ancestor's limit
+# does not count, because other replicas may share it.
+read_cgroup_limit() {
+  limit_bytes=
+  [ -r "$1/proc/self/cgroup" ] || return 0
+  while IFS=: read -r _ controllers cgroup; do
+    case ,$controllers, in
+      ,,) mount_point=$1/sys/fs/cgroup limit_name=memory.max ;;
+      *,memory,*) mount_point=$1/sys/fs/cgroup/memory limit_name=memory.limit_in_bytes ;;
+      *) continue ;;
+    esac
+    # A container without a cgroup namespace has its own cgroup at the mount point.
+    [ -d "$mount_point$cgroup" ] || cgroup=
+    if [ -r "$mount_point$cgroup/$limit_name" ]; then
+      read -r limit_bytes <"$mount_point$cgroup/$limit_name"
+    fi
+  done <"$1/proc/self/cgroup"
+  limit_bytes=${limit_bytes%max}
+}
+
+# Sets memory_mib to REJOINDB_MEMORY, or exits with a message.
+parse_memory_setting() {
+  setting=$(printf %s "$REJOINDB_MEMORY" | tr -d '[:space:]' | tr MGIB mgib)
+  number=${setting%[mg]ib}
+  case $number in
+    "$setting" | '' | 0* | *[!0-9]* | ????????*) memory_mib=0 ;;
+    "${setting%gib}") memory_mib=$((number * 1024)) ;;
+    *) memory_mib=$number ;;
+  esac
+  if [ "$memory_mib" -lt $min_memory_mib ]; then
+    echo "rejoindb: REJOINDB_MEMORY: expected a size of at least ${min_memory_mib}MiB," \
+      "such as 2GiB, but got \"$REJOINDB_MEMORY\"" >&2
+    exit 2
+  fi
+}
+
+# Usage: size_memory FILE_SYSTEM_ROOT
+# Sets memory_mib and heap_mib. MemoryPlan divides what is not the heap.
+size_memory() {
+  if [ -n "${REJOINDB_MEMORY:-}" ]; then
+    parse_memory_setting
+  else
+    read -r _ machine_kib _ <"$1/proc/meminfo"
+    read_cgroup_limit "$1"
+    if [ -n "$limit_bytes" ] && [ $((limit_bytes / 1024)) -le "$machine_kib" ]; then
+      memory_mib=$((limit_bytes >> 20))
+    else
+      memory_mib=$((machine_kib >> 10 < default_memory_mib ? machine_kib >> 10 : default_memory_mib))
+    fi
+  fi
+  if [ "$memory_mib" -lt $min_memory_mib ]; then
+    echo "rejoindb: only ${memory_mib}MiB of memory are available; heavy load needs ${min_memory_mib}MiB" >&2
+    memory_mib=$min_memory_mib
+  fi
+  # shellcheck disable=SC2034 # The caller uses it.
+  heap_mib=$((memory_mib < 1024 ? 256 : memory_mib > 12288 ? 3072 : memory_mib / 4))
+}
