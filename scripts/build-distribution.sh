@@ -13,5 +13,7 @@ output_directory=${1:-target}
 mkdir -p "$output_directory"
 # The AOT cache is valid only for the JDK and the paths with which it was created.
 tar --create --gzip --file "$output_directory/$name.tar.gz" --owner=0 --group=0 \
-  --transform "s,^,$name/," LICENSE docs deploy -C "$image" rejoindb scripts lib
+  --exclude=target --exclude=node_modules --transform "s,^,$name/," \
+  LICENSE README.md CHANGELOG.md docs journal examples deploy acceptance/src/test/node/node-redis-runner.js \
+  -C "$image" rejoindb scripts lib
 echo "$output_directory/$name.tar.gz"

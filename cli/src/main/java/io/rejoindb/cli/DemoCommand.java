@@ -93,8 +93,21 @@ final class DemoCommand implements Callable<Integer> {
             .run(load, plan.createPlan(cluster), plan.getDuration());
     var json = result.toJson();
     json.put("seed", plan.seed);
-    report.printReport(json, "\n" + result.toText());
+    report.printReport(json, "\n" + result.toText() + formatVerdict(result));
     return result.isSuccess();
+  }
+
+  private static String formatVerdict(ChurnRun.Report result) {
+    if (!result.isSuccess()) {
+      return "\nFAILED: %d violations and %d scheduler problems, which are listed above."
+          .formatted(result.load().violationCount(), result.scheduler().problems().size());
+    }
+    return """
+
+    PASSED: no acknowledged write was lost, and every answer was linearizable.
+    Some faults stop a whole group on purpose, and its requests wait, so the p99 can be seconds.
+    For the latency of ordinary restarts, run: rejoindb bench --scenario rolling-restart\
+    """;
   }
 
   /** After Ctrl-C the scheduler would report the processes that the cleanup kills as problems. */

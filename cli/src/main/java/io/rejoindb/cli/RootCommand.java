@@ -44,6 +44,7 @@ public final class RootCommand {
           ClusterCommand.class,
           ConfigCommand.class,
           PlacementCommand.class,
+          KubernetesCommand.class,
           ServerCommand.ReplicaCommand.class,
           ServerCommand.WitnessCommand.class,
           InitCommand.class,

@@ -133,14 +133,20 @@ public final class ClusterConfig {
 
   /** Returns the TLS files, or nothing if TLS is off. */
   public Optional<TlsFiles> findTlsFiles() {
-    if (!get(Settings.TLS_ENABLED)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new TlsFiles(
-            resolvePath(Settings.TLS_CERTIFICATE_FILE),
-            resolvePath(Settings.TLS_PRIVATE_KEY_FILE),
-            resolvePath(Settings.TLS_CA_FILE)));
+    return get(Settings.TLS_ENABLED) ? Optional.of(getTlsFiles()) : Optional.empty();
+  }
+
+  /** Returns whether the ports accept both TLS and plain text. */
+  public boolean isTlsTransitional() {
+    return get(Settings.TLS_TRANSITIONAL);
+  }
+
+  /** Returns the configured paths, even if TLS is off. */
+  public TlsFiles getTlsFiles() {
+    return new TlsFiles(
+        resolvePath(Settings.TLS_CERTIFICATE_FILE),
+        resolvePath(Settings.TLS_PRIVATE_KEY_FILE),
+        resolvePath(Settings.TLS_CA_FILE));
   }
 
   private Path resolvePath(Setting<String> setting) {

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks client passwords against a file of {@code USER SHA256-HEX} lines. A user may have several
@@ -23,7 +24,7 @@ public final class PasswordHashes {
   private static final String DEFAULT_USER_NAME = "default";
   private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{64}");
 
-  private record Entry(AccessRole role, byte[] hash) {}
+  private record Entry(AccessRole role, String hexHash) {}
 
   private final List<Entry> entries;
 
@@ -32,10 +33,12 @@ public final class PasswordHashes {
   }
 
   static PasswordHashes load(Path file) {
-    return new PasswordHashes(
-        TextFiles.splitRows(TextFiles.readSecretText(file)).stream()
-            .map(row -> parseEntry(file, row))
-            .toList());
+    List<TextFiles.Row> rows = TextFiles.splitRows(TextFiles.readSecretText(file));
+    if (rows.isEmpty()) {
+      // A file is empty for a moment while it is overwritten.
+      throw new TemporaryConfigException(file + ": has no USER SHA256 line");
+    }
+    return new PasswordHashes(rows.stream().map(row -> parseEntry(file, row)).toList());
   }
 
   static String formatLine(AccessRole role, String password) {
@@ -52,10 +55,20 @@ public final class PasswordHashes {
   public Optional<AccessRole> authenticate(String userName, byte[] password) {
     byte[] hash = hashPassword(password);
     return entries.stream()
-        .filter(entry -> MessageDigest.isEqual(entry.hash(), hash))
+        .filter(entry -> MessageDigest.isEqual(HexFormat.of().parseHex(entry.hexHash()), hash))
         .map(Entry::role)
         .filter(role -> userName.equals(DEFAULT_USER_NAME) || userName.equals(role.getUserName()))
         .findFirst();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PasswordHashes hashes && entries.equals(hashes.entries);
+  }
+
+  @Override
+  public int hashCode() {
+    return entries.hashCode();
   }
 
   private static Entry parseEntry(Path file, TextFiles.Row row) {
@@ -69,7 +82,7 @@ public final class PasswordHashes {
           row.lineNumber(),
           "expected readonly, application or administrator, then a SHA-256 hash in hexadecimal");
     }
-    return new Entry(role.get(), HexFormat.of().parseHex(row.fields().get(1)));
+    return new Entry(role.get(), row.fields().get(1));
   }
 
   private static byte[] hashPassword(byte[] password) {

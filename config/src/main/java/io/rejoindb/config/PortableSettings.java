@@ -17,7 +17,7 @@ public record PortableSettings(Map<String, String> literals) {
   public static final PortableSettings RESTRICTIVE =
       new PortableSettings(Map.of(Settings.REQUIRE_AUTHENTICATION.key(), "true"));
 
-  /** The new cluster has its own identity, address file and secrets. */
+  /** The new cluster has its own identity, address file and secrets, and is in no transition. */
   private static final Set<Setting<?>> REPLACED_SETTINGS =
       Set.of(
           Settings.FORMAT,
@@ -27,7 +27,8 @@ public record PortableSettings(Map<String, String> literals) {
           Settings.GROUP_SIZE,
           Settings.WITNESSES_PER_GROUP,
           Settings.ADDRESS_FILE,
-          Settings.SECRETS_DIRECTORY);
+          Settings.SECRETS_DIRECTORY,
+          Settings.TLS_TRANSITIONAL);
 
   public PortableSettings {
     literals = Collections.unmodifiableMap(new TreeMap<>(literals));

@@ -1,13 +1,12 @@
 package io.rejoindb.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The secrets directory. A replica needs only the cluster secret and the password hashes; the
@@ -17,9 +16,12 @@ public record Secrets(Path directory) {
   private static final int RANDOM_BYTE_COUNT = 32;
   private static final int MIN_SECRET_LENGTH = 32;
 
-  /** Returns the key with which peers authenticate each other. */
-  public byte[] readClusterSecret() {
-    return readSecret(getClusterSecretFile()).getBytes(UTF_8);
+  /**
+   * Returns the keys with which peers authenticate: a process signs with the first, and accepts
+   * each.
+   */
+  public List<String> readClusterSecrets() {
+    return readSecrets(getClusterSecretFile(), 2);
   }
 
   public PasswordHashes readPasswordHashes() {
@@ -27,7 +29,7 @@ public record Secrets(Path directory) {
   }
 
   public String readPassword(AccessRole role) {
-    return readSecret(getPasswordFile(role));
+    return readSecrets(getPasswordFile(role), 1).getFirst();
   }
 
   public Path getPasswordFile(AccessRole role) {
@@ -50,11 +52,11 @@ public record Secrets(Path directory) {
     TextFiles.syncDirectory(directory);
   }
 
-  private Path getClusterSecretFile() {
+  public Path getClusterSecretFile() {
     return directory.resolve("cluster.secret");
   }
 
-  private Path getPasswordHashesFile() {
+  public Path getPasswordHashesFile() {
     return directory.resolve("password-hashes");
   }
 
@@ -66,15 +68,28 @@ public record Secrets(Path directory) {
     return secret;
   }
 
-  private static String readSecret(Path file) {
-    String secret = TextFiles.readSecretText(file).strip();
-    if (secret.length() < MIN_SECRET_LENGTH || !secret.chars().allMatch(c -> c > ' ' && c <= '~')) {
+  private static List<String> readSecrets(Path file, int maxCount) {
+    List<String> secrets =
+        TextFiles.readSecretText(file)
+            .lines()
+            .map(String::strip)
+            .filter(line -> !line.isEmpty())
+            .toList();
+    if (secrets.isEmpty() || !secrets.stream().allMatch(Secrets::isValidSecret)) {
       throw new ConfigException(
           file
-              + ": expected one line of at least "
+              + ": expected a line of at least "
               + MIN_SECRET_LENGTH
-              + " visible ASCII characters");
+              + " visible ASCII characters for each secret");
     }
-    return secret;
+    if (secrets.size() > maxCount) {
+      throw new ConfigException(
+          "%s: has %d secrets, but the limit is %d".formatted(file, secrets.size(), maxCount));
+    }
+    return secrets;
+  }
+
+  private static boolean isValidSecret(String line) {
+    return line.length() >= MIN_SECRET_LENGTH && line.chars().allMatch(c -> c > ' ' && c <= '~');
   }
 }

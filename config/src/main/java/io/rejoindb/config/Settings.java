@@ -57,7 +57,7 @@ public final class Settings {
               "addresses.file",
               "addresses",
               "File of NAME HOST:PORT lines, reread when it changes. Empty for none."));
-  static final Setting<String> ADDRESS_TEMPLATE =
+  public static final Setting<String> ADDRESS_TEMPLATE =
       register(
           Setting.ofString(
                   "addresses.template",
@@ -80,6 +80,12 @@ public final class Settings {
 
   static final Setting<Boolean> TLS_ENABLED =
       register(Setting.ofBoolean("tls.enabled", false, "Use TLS on all three ports."));
+  static final Setting<Boolean> TLS_TRANSITIONAL =
+      register(
+          Setting.ofBoolean(
+              "tls.transitional",
+              false,
+              "Accept both TLS and plain text, while tls.enabled changes in a running cluster."));
   static final Setting<String> TLS_CERTIFICATE_FILE =
       register(
           Setting.ofString(

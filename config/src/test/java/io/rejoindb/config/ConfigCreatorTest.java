@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,13 +41,13 @@ class ConfigCreatorTest {
 
   @Test
   void writesNothingIfAnyOfItsFilesExists() throws IOException {
-    byte[] secret = secrets.readClusterSecret();
+    List<String> secret = secrets.readClusterSecrets();
     Files.delete(config.getFile());
 
     assertThatThrownBy(() -> ConfigCreator.createCluster(directory, LAYOUT, 7000))
         .hasMessageContaining("already exists");
     assertThat(config.getFile()).doesNotExist();
-    assertThat(secrets.readClusterSecret()).isEqualTo(secret);
+    assertThat(secrets.readClusterSecrets()).isEqualTo(secret);
   }
 
   @Test
@@ -80,16 +81,17 @@ class ConfigCreatorTest {
     assertThat(hashes.authenticate(password.getBytes(UTF_8))).contains(role);
     assertThat(hashes.authenticate(role.getUserName(), password.getBytes(UTF_8))).contains(role);
     assertThat(hashes.authenticate("other", password.getBytes(UTF_8))).isEmpty();
-    assertThat(hashes.authenticate(secrets.readClusterSecret())).isEmpty();
+    assertThat(hashes.authenticate(secrets.readClusterSecrets().getFirst().getBytes(UTF_8)))
+        .isEmpty();
   }
 
   @Test
   void readsTheSameSecretAfterAnEditorSavedIt() throws IOException {
-    byte[] expected = secrets.readClusterSecret();
+    List<String> expected = secrets.readClusterSecrets();
     Path file = secrets.directory().resolve("cluster.secret");
     Files.writeString(file, "\uFEFF" + Files.readString(file).strip() + " \r\n\r\n");
 
-    assertThat(secrets.readClusterSecret()).isEqualTo(expected);
+    assertThat(secrets.readClusterSecrets()).isEqualTo(expected);
   }
 
   @Test
@@ -100,5 +102,27 @@ class ConfigCreatorTest {
     assertThatThrownBy(secrets::readPasswordHashes)
         .hasMessageContaining(":1: ")
         .hasMessageNotContaining("plain-password");
+  }
+
+  @Test
+  void reloadKeepsTheLastValidSecrets() throws IOException {
+    LoadedSecrets loaded = new LoadedSecrets(secrets);
+    PasswordHashes expectedHashes = secrets.readPasswordHashes();
+    Path file = secrets.directory().resolve("cluster.secret");
+    assertThat(loaded.reloadClusterSecrets()).isFalse();
+    assertThat(loaded.reloadPasswordHashes()).isFalse();
+    List<String> expected = List.of("a".repeat(32), "#".repeat(32));
+    Files.writeString(file, String.join(" \r\n\r\n", expected));
+    assertThat(loaded.reloadClusterSecrets()).isTrue();
+
+    for (String text : List.of("", "a".repeat(32) + "\nshort", ("a".repeat(32) + "\n").repeat(3))) {
+      Files.writeString(file, text);
+      assertThatThrownBy(loaded::reloadClusterSecrets).hasMessageContaining("cluster.secret: ");
+    }
+    Files.writeString(secrets.directory().resolve("password-hashes"), "");
+    assertThatThrownBy(loaded::reloadPasswordHashes).hasMessageContaining("has no USER");
+
+    assertThat(loaded.getClusterSecrets()).isEqualTo(expected);
+    assertThat(loaded.getPasswordHashes()).isEqualTo(expectedHashes);
   }
 }

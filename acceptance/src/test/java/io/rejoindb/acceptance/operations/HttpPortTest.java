@@ -1,6 +1,5 @@
 package io.rejoindb.acceptance.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
@@ -70,7 +69,7 @@ class HttpPortTest {
                 + send(Endpoints.STATUS, administrator, null).body()
                 + get(MEMBER, Endpoints.METRICS).body())
         .doesNotContain(
-            administrator, new String(cluster.getConfig().getSecrets().readClusterSecret(), UTF_8));
+            administrator, cluster.getConfig().getSecrets().readClusterSecrets().getFirst());
 
     Observation misdirected =
         cluster

@@ -16,6 +16,7 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -30,12 +31,13 @@ final class ImageClient implements AutoCloseable {
     // The handshake needs a name and an address. Nothing connects back on an image connection.
     ProcessInfo self =
         new ProcessInfo(new MemberName("backup"), UUID.randomUUID(), new Address("localhost", 1));
+    List<String> secrets = config.getSecrets().readClusterSecrets();
     Credentials credentials =
         new Credentials(
             config.getClusterId(),
             config.getLayout().getDimensions(),
             self,
-            config.getSecrets().readClusterSecret(),
+            () -> secrets,
             new SecureRandom());
     TransportSecurity security = TransportSecurity.createOutboundOnly(config);
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);

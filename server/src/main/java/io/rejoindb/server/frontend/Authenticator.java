@@ -1,10 +1,14 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.PasswordHashes;
+import java.util.function.Supplier;
 
 /**
  * The credentials of clients.
  *
  * @param isRequired if false, a connection has every right until it authenticates with fewer
  */
-record Authenticator(PasswordHashes passwordHashes, boolean isRequired) {}
+record Authenticator(Supplier<PasswordHashes> passwordHashes, boolean isRequired) {
+  /** Accepts no password, and requires none. */
+  static final Authenticator NONE = new Authenticator(() -> PasswordHashes.NONE, false);
+}

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rejoindb.config.ClusterConfig;
-import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.memory.MemoryBudget;
@@ -102,8 +101,7 @@ public final class Frontend {
     return new Frontend(
         options,
         config.getClusterId(),
-        new Authenticator(
-            config.getSecrets().readPasswordHashes(), node.isAuthenticationRequired()),
+        new Authenticator(node.getSecrets()::getPasswordHashes, node.isAuthenticationRequired()),
         topology,
         new NodeReplica(node, topology.getOwnGroup()),
         records.getRequestService(),
@@ -129,7 +127,7 @@ public final class Frontend {
         new Frontend(
             options,
             clusterId,
-            new Authenticator(PasswordHashes.NONE, false),
+            Authenticator.NONE,
             topology,
             replica,
             requests,

@@ -86,7 +86,7 @@ final class HandshakeCommands {
 
   private static boolean authenticate(ClientState client, String userName, byte[] password) {
     Optional<AccessRole> role =
-        client.context.authenticator().passwordHashes().authenticate(userName, password);
+        client.context.authenticator().passwordHashes().get().authenticate(userName, password);
     role.ifPresent(value -> client.role = value);
     return role.isPresent();
   }

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
-import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.transport.NettyTaskLoop;
@@ -33,7 +32,7 @@ public final class ShadowFrontend {
         new FrontendContext(
             served.options(),
             served.clusterId(),
-            new Authenticator(PasswordHashes.NONE, false),
+            Authenticator.NONE,
             served.topology(),
             served.replica(),
             shadowRequests,

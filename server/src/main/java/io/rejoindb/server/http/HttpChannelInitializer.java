@@ -46,15 +46,13 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
   /**
-   * Reads the password hashes.
+   * Creates the initializer.
    *
    * @param auditLog receives an event for each administrator action; called on worker threads
    */
   public HttpChannelInitializer(
       NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
-    router =
-        new HttpRouter(
-            node, metricSources, node.getConfig().getSecrets().readPasswordHashes(), auditLog);
+    router = new HttpRouter(node, metricSources, auditLog);
     ThreadFactory threadFactory = Thread.ofPlatform().name("http").daemon().factory();
     workers =
         new ThreadPoolExecutor(

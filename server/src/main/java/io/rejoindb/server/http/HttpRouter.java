@@ -8,7 +8,6 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.AccessRole;
-import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
@@ -30,19 +29,13 @@ final class HttpRouter {
   private final NodeInspector inspector;
   private final Probes probes;
   private final MetricSources metricSources;
-  private final PasswordHashes passwordHashes;
   private final Consumer<LoggedEvent> auditLog;
 
-  HttpRouter(
-      NodeHandle node,
-      MetricSources metricSources,
-      PasswordHashes passwordHashes,
-      Consumer<LoggedEvent> auditLog) {
+  HttpRouter(NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
     this.node = node;
     this.metricSources = metricSources;
     this.inspector = new NodeInspector(node, metricSources);
     this.probes = new Probes(node, inspector);
-    this.passwordHashes = passwordHashes;
     this.auditLog = auditLog;
   }
 
@@ -112,7 +105,8 @@ final class HttpRouter {
 
   private HttpResult runAuthorized(
       HttpCall call, AccessRole requiredRole, Supplier<HttpResult> handler) {
-    Optional<AccessRole> role = call.findPassword().flatMap(passwordHashes::authenticate);
+    Optional<AccessRole> role =
+        call.findPassword().flatMap(node.getSecrets().getPasswordHashes()::authenticate);
     if (role.isEmpty()) {
       // Not 401: HttpURLConnection discards the body of that response to a POST.
       return HttpResult.ofText(HttpResponseStatus.FORBIDDEN, "the password is missing or wrong");

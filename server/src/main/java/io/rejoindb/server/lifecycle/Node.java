@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.LoadedSecrets;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -54,6 +55,7 @@ final class Node implements NodeHandle {
   private final ListenAddresses addresses;
   private final RandomGenerator random;
   private final EventLoop eventLoop;
+  private final LoadedSecrets secrets;
   private final TransportSecurity security;
   private final PeerTransport transport;
   private final ConsensusNetwork network;
@@ -90,11 +92,15 @@ final class Node implements NodeHandle {
     random = new SecureRandom();
     UUID instanceId = new UUID(random.nextLong(), random.nextLong());
     ProcessInfo self = new ProcessInfo(options.name(), instanceId, addresses.advertisedAddress());
-    byte[] secret = inputs.clusterSecret();
+    secrets = inputs.secrets();
     security = inputs.security();
     Credentials credentials =
         new Credentials(
-            config.getClusterId(), config.getLayout().getDimensions(), self, secret, random);
+            config.getClusterId(),
+            config.getLayout().getDimensions(),
+            self,
+            secrets::getClusterSecrets,
+            random);
     eventLoop = startedLoop.join();
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
     network =
@@ -201,6 +207,11 @@ final class Node implements NodeHandle {
   @Override
   public AddressBook getAddressBook() {
     return addressBook;
+  }
+
+  @Override
+  public LoadedSecrets getSecrets() {
+    return secrets;
   }
 
   @Override

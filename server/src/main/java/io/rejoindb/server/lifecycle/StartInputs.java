@@ -3,6 +3,7 @@ package io.rejoindb.server.lifecycle;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.LoadedSecrets;
 import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -15,7 +16,7 @@ import java.util.List;
 record StartInputs(
     ClusterConfig config,
     List<GroupId> groups,
-    byte[] clusterSecret,
+    LoadedSecrets secrets,
     TransportSecurity security,
     AddressBook addressBook,
     ListenAddresses addresses) {
@@ -29,13 +30,11 @@ record StartInputs(
   static StartInputs read(ServerOptions options) {
     ClusterConfig config = ClusterConfig.load(options.configFile());
     List<GroupId> groups = findGroups(config, options);
-    byte[] clusterSecret = config.getSecrets().readClusterSecret();
-    // The listeners read this file themselves, but only after threads have been started.
-    config.getSecrets().readPasswordHashes();
+    LoadedSecrets secrets = new LoadedSecrets(config.getSecrets());
     TransportSecurity security = TransportSecurity.create(config);
     AddressBook addressBook = openAddressBook(config, options);
     ListenAddresses addresses = ListenAddresses.resolve(options, addressBook);
-    return new StartInputs(config, groups, clusterSecret, security, addressBook, addresses);
+    return new StartInputs(config, groups, secrets, security, addressBook, addresses);
   }
 
   private static List<GroupId> findGroups(ClusterConfig config, ServerOptions options) {

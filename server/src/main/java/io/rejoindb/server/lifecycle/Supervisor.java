@@ -48,6 +48,14 @@ final class Supervisor {
             new FileReloader(node, node.getAddressBook()::reloadLayout, this::onAddressesChanged),
             new FileReloader(
                 node,
+                node.getSecrets()::reloadClusterSecrets,
+                () -> node.logEvent(LifecycleEvent.SECRETS_RELOADED, "cluster.secret")),
+            new FileReloader(
+                node,
+                node.getSecrets()::reloadPasswordHashes,
+                () -> node.logEvent(LifecycleEvent.SECRETS_RELOADED, "password-hashes")),
+            new FileReloader(
+                node,
                 node.getSecurity()::reload,
                 () -> node.logEvent(LifecycleEvent.CERTIFICATES_RELOADED, "for new connections")));
   }

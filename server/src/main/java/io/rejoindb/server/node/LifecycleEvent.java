@@ -22,6 +22,7 @@ public enum LifecycleEvent {
   /** A connection attempt failed for a cause that an operator may need to fix. */
   PEER_REJECTED,
   CERTIFICATES_RELOADED,
+  SECRETS_RELOADED,
   /** The address file or a TLS file has become invalid. Its last contents stay in use. */
   RELOAD_FAILED,
   STOPPING,

@@ -3,6 +3,7 @@ package io.rejoindb.server.node;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.LoadedSecrets;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -29,6 +30,9 @@ public interface NodeHandle {
 
   /** Returns the configured addresses, which the process rereads periodically. */
   AddressBook getAddressBook();
+
+  /** Returns the secrets, which the process rereads periodically. */
+  LoadedSecrets getSecrets();
 
   /** Returns whether clients must authenticate. */
   boolean isAuthenticationRequired();

@@ -1,15 +1,22 @@
 package io.rejoindb.server.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.model.ClusterId;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Who this process is, and the cluster secret that proves it. One thread uses it at a time. */
+/**
+ * Who this process is, and the current cluster secrets that prove it. One thread uses it at a time.
+ */
 public final class Credentials {
   private static final String ALGORITHM = "HmacSHA256";
 
@@ -17,20 +24,20 @@ public final class Credentials {
   private final ClusterDimensions dimensions;
   private final ProcessInfo self;
   private final RandomGenerator random;
-  private final Mac mac;
+  private final Supplier<List<String>> secrets;
 
   /** Creates credentials whose nonces come from {@code random}, which must be unpredictable. */
   public Credentials(
       ClusterId clusterId,
       ClusterDimensions dimensions,
       ProcessInfo self,
-      byte[] secret,
+      Supplier<List<String>> secrets,
       RandomGenerator random) {
     this.clusterId = clusterId;
     this.dimensions = dimensions;
     this.self = self;
     this.random = random;
-    this.mac = createMac(secret);
+    this.secrets = secrets;
   }
 
   /** Does the one-time work of the first credentials and nonce ahead of them. */
@@ -72,15 +79,20 @@ public final class Credentials {
     return new UUID(Long.MIN_VALUE | (prefix << 16) | random.nextInt(1 << 16), random.nextLong());
   }
 
-  /** Returns a proof that is valid for one direction of one connection. */
-  byte[] computeProof(
+  /** Returns a proof under each secret, in their order, for one direction of one connection. */
+  List<byte[]> computeProofs(
       boolean senderInitiated, byte[] senderHello, byte[] receiverHello, byte[] channelBinding) {
-    mac.update((byte) channelBinding.length);
-    mac.update(channelBinding);
-    mac.update((byte) (senderInitiated ? 1 : 0));
-    mac.update((byte) (senderHello.length >> 8));
-    mac.update((byte) senderHello.length);
-    mac.update(senderHello);
-    return mac.doFinal(receiverHello);
+    List<byte[]> proofs = new ArrayList<>();
+    for (String secret : secrets.get()) {
+      Mac mac = createMac(secret.getBytes(UTF_8));
+      mac.update((byte) channelBinding.length);
+      mac.update(channelBinding);
+      mac.update((byte) (senderInitiated ? 1 : 0));
+      mac.update((byte) (senderHello.length >> 8));
+      mac.update((byte) senderHello.length);
+      mac.update(senderHello);
+      proofs.add(mac.doFinal(receiverHello));
+    }
+    return proofs;
   }
 }

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (sent == null) {
       sendHello(context, hello.purpose(), hello.sender().name());
     } else {
-      send(context, computeProof(context, true, sent, received));
+      send(context, computeProofs(context, true, sent, received).getFirst());
     }
   }
 
@@ -127,8 +128,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       ChannelHandlerContext context, ByteBuf proof, Greeting local, Greeting remote)
       throws IOException {
     boolean initiator = request != null;
-    byte[] expectedProof = computeProof(context, !initiator, remote, local);
-    if (!MessageDigest.isEqual(expectedProof, ByteBufUtil.getBytes(proof))) {
+    byte[] actualProof = ByteBufUtil.getBytes(proof);
+    if (computeProofs(context, !initiator, remote, local).stream()
+        .noneMatch(expected -> MessageDigest.isEqual(expected, actualProof))) {
       throw new HandshakeException(Rejection.INVALID_PROOF);
     }
     ClusterDimensions remoteDimensions = remote.hello().dimensions();
@@ -136,7 +138,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       throw new HandshakeException(Rejection.OTHER_LAYOUT);
     }
     if (!initiator) {
-      send(context, computeProof(context, false, local, remote));
+      send(context, computeProofs(context, false, local, remote).getFirst());
     }
     UUID connectionId = (initiator ? local : remote).hello().nonce();
     Result result =
@@ -154,11 +156,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     completion.complete(result);
   }
 
-  private byte[] computeProof(
+  private List<byte[]> computeProofs(
       ChannelHandlerContext context, boolean senderInitiated, Greeting sender, Greeting receiver)
       throws IOException {
     byte[] channelBinding = security.getChannelBinding(context.channel());
-    return credentials.computeProof(
+    return credentials.computeProofs(
         senderInitiated, sender.frame(), receiver.frame(), channelBinding);
   }
 

@@ -56,6 +56,10 @@ public final class TlsSecurity implements TransportSecurity {
     };
   }
 
+  SslContext getServerContext() {
+    return contexts.server();
+  }
+
   @Override
   public void secureInbound(Channel channel) {
     channel.pipeline().addFirst(contexts.server().newHandler(channel.alloc()));

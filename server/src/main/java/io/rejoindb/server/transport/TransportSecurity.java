@@ -12,6 +12,10 @@ public interface TransportSecurity {
 
   /** Returns the encryption that {@code config} selects. */
   static TransportSecurity create(ClusterConfig config) {
+    if (config.isTlsTransitional()) {
+      TlsSecurity tls = new TlsSecurity(config.getTlsFiles());
+      return new TransitionalSecurity(tls, config.findTlsFiles().isPresent() ? tls : PLAINTEXT);
+    }
     return config.findTlsFiles().<TransportSecurity>map(TlsSecurity::new).orElse(PLAINTEXT);
   }
 

@@ -62,7 +62,7 @@ final class FrontendFixture implements AutoCloseable {
         new Frontend(
             options,
             config.getClusterId(),
-            new Authenticator(config.getSecrets().readPasswordHashes(), isAuthenticationRequired),
+            new Authenticator(config.getSecrets()::readPasswordHashes, isAuthenticationRequired),
             topology,
             replica,
             replica.records.getRequestService(),

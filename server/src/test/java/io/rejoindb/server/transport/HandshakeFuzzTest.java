@@ -110,7 +110,7 @@ class HandshakeFuzzTest {
               TestProcess.CLUSTER,
               TestProcess.DIMENSIONS,
               self,
-              TestProcess.SECRET.getBytes(UTF_8),
+              () -> List.of(TestProcess.SECRET),
               new SecureRandom());
       handshake = new Handshake(credentials, TransportSecurity.PLAINTEXT, request);
       channel = new EmbeddedChannel(new FrameDecoder(), new LengthFieldPrepender(4), handshake);

@@ -1,7 +1,5 @@
 package io.rejoindb.server.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
@@ -10,6 +8,7 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -49,7 +48,7 @@ public final class TestProcess implements AutoCloseable {
             options.cluster(),
             dimensions,
             self,
-            options.secret().getBytes(UTF_8),
+            () -> List.of(options.secret()),
             new SecureRandom());
     transport =
         new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());

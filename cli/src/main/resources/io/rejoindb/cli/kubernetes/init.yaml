@@ -3,8 +3,7 @@
 # ConfigMap: that copy would stay unspent.
 apiVersion: v1
 kind: PersistentVolumeClaim
-metadata:
-  name: rejoindb-bootstrap
+metadata: {name: "@SERVICE@-bootstrap", namespace: "@NAMESPACE@"}
 spec:
   accessModes: [ReadWriteOnce]
   resources:
@@ -13,8 +12,7 @@ spec:
 ---
 apiVersion: batch/v1
 kind: Job
-metadata:
-  name: rejoindb-init
+metadata: {name: "@SERVICE@-init", namespace: "@NAMESPACE@"}
 spec:
   backoffLimit: 3
   template:
@@ -26,13 +24,13 @@ spec:
         fsGroup: 10001
       containers:
         - name: init
-          image: rejoindb:0.1.0
+          image: @IMAGE@
           command:
             - sh
             - -ec
             - |
               until [ -s /bootstrap/bootstrap.json ]; do sleep 1; done
-              ln -sfn /etc/rejoindb/cluster.toml /etc/rejoindb/secrets /bootstrap/
+              ln -sfn /etc/rejoindb/* /bootstrap/
               exec rejoindb init --config /bootstrap/cluster.toml
           securityContext:
             allowPrivilegeEscalation: false
@@ -42,14 +40,8 @@ spec:
       volumes:
         - name: bootstrap
           persistentVolumeClaim:
-            claimName: rejoindb-bootstrap
+            claimName: "@SERVICE@-bootstrap"
         - name: config
           projected:
             defaultMode: 0440
-            sources:
-              - configMap:
-                  name: rejoindb
-              - secret:
-                  name: rejoindb-administrator
-                  items:
-                    - {key: administrator.password, path: secrets/administrator.password}
+            sources: [@ADMINISTRATOR_SOURCES@]

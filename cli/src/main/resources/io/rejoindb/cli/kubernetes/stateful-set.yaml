@@ -1,23 +1,21 @@
-# Group 0; its pods are orders-0-0 to orders-0-4. For group G, replace orders-0 by orders-G.
 apiVersion: apps/v1
 kind: StatefulSet
-metadata:
-  name: orders-0
+metadata: {name: "@NAME@", namespace: "@NAMESPACE@"}
 spec:
-  serviceName: rejoindb
-  replicas: 5
+  serviceName: "@SERVICE@"
+  replicas: @POD_COUNT@
   podManagementPolicy: Parallel
   # Updates go through "rejoindb rolling-restart", which also takes the witness into account.
   updateStrategy:
     type: OnDelete
   selector:
     matchLabels:
-      app.kubernetes.io/instance: orders-0
+      app.kubernetes.io/instance: "@NAME@"
   template:
     metadata:
       labels:
         app.kubernetes.io/name: rejoindb
-        app.kubernetes.io/instance: orders-0
+        app.kubernetes.io/instance: "@NAME@"
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 15
@@ -31,37 +29,43 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels:
-              app.kubernetes.io/instance: orders-0
+              app.kubernetes.io/instance: "@NAME@"
       affinity:
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - {key: topology.kubernetes.io/zone, @ZONE_CONDITION@}
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels:
-                  app.kubernetes.io/instance: orders-0
+                  app.kubernetes.io/instance: "@NAME@"
       containers:
         - name: rejoindb
-          image: rejoindb:0.1.0
-          args: [replica, --config, /etc/rejoindb/cluster.toml, --name, "$(POD_NAME)", --volume, /volume, --listen, "0.0.0.0:7000"]
+          image: @IMAGE@
+          args: [@COMMAND@, --config, /etc/rejoindb/cluster.toml, --name, "$(POD_NAME)", --volume, /volume, --listen, "0.0.0.0:@PORT@"]
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
           ports:
-            - {name: resp, containerPort: 7000}
-            - {name: peer, containerPort: 7001}
-            - {name: http, containerPort: 7002}
+            - {name: resp, containerPort: @PORT@}
+            - {name: peer, containerPort: @PEER_PORT@}
+            - {name: http, containerPort: @HTTP_PORT@}
           startupProbe:
-            httpGet: {path: /probes/started, port: http}
+            httpGet: {path: /probes/started, port: http, scheme: @SCHEME@}
             periodSeconds: 1
             failureThreshold: 120
           readinessProbe:
-            httpGet: {path: /probes/ready, port: http}
+            httpGet: {path: /probes/ready, port: http, scheme: @SCHEME@}
             periodSeconds: 2
             timeoutSeconds: 2
           resources:
-            requests: {cpu: 100m, memory: 256Mi}
+            requests: {cpu: @CPU@, memory: @MEMORY@}
+            limits: {memory: @MEMORY@}
           securityContext:
             allowPrivilegeEscalation: false
           volumeMounts:
@@ -71,29 +75,22 @@ spec:
         - name: config
           projected:
             defaultMode: 0440
-            sources:
-              - configMap:
-                  name: rejoindb
-              - secret:
-                  name: rejoindb-server
-                  items:
-                    - {key: cluster.secret, path: secrets/cluster.secret}
-                    - {key: password-hashes, path: secrets/password-hashes}
+            sources: [@SERVER_SOURCES@]
   volumeClaimTemplates:
     - metadata:
         name: volume
       spec:
         accessModes: [ReadWriteOnce]
+        storageClassName: @STORAGE_CLASS@
         resources:
           requests:
-            storage: 40Gi
+            storage: @STORAGE@
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
-metadata:
-  name: orders-0
+metadata: {name: "@NAME@", namespace: "@NAMESPACE@"}
 spec:
   maxUnavailable: 1
   selector:
     matchLabels:
-      app.kubernetes.io/instance: orders-0
+      app.kubernetes.io/instance: "@NAME@"

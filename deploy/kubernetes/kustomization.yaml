@@ -1,4 +1,0 @@
-resources:
-  - service.yaml
-  - group.yaml
-  - witness.yaml
