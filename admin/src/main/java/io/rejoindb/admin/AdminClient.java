@@ -3,6 +3,7 @@ package io.rejoindb.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -148,6 +150,11 @@ public final class AdminClient {
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
     return new StatusCollector(config.getLayout(), gateway).observeGroups(groups);
+  }
+
+  /** Returns the statistics of the replica that gave {@code target}, which must have an address. */
+  public Optional<SlotUsageReport> fetchSlotUsage(Observation target, boolean includesSizes) {
+    return gateway.fetchSlotUsage(target.name(), requireNonNull(target.address()), includesSizes);
   }
 
   /** Sends {@code action} to the process that gave {@code target}, which must have an address. */

@@ -6,6 +6,7 @@ import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AccessRole;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ final class HttpGateway implements ProcessGateway {
 
   @Override
   public Map<MemberName, Address> readAddresses() {
+    addressBook.reloadLayout();
     addressBook.reload();
     return addressBook.getAddresses();
   }
@@ -99,6 +102,20 @@ final class HttpGateway implements ProcessGateway {
       return call(name, address, request, RecentEvents.class).events();
     } catch (IOException e) {
       return List.of();
+    }
+  }
+
+  @Override
+  public Optional<SlotUsageReport> fetchSlotUsage(
+      MemberName name, Address address, boolean includesSizes) {
+    String path = includesSizes ? Endpoints.SLOT_SIZES : Endpoints.SLOT_TRAFFIC;
+    var request =
+        new HttpTransport.Request(
+            path, statusPassword, null, includesSizes ? ACTION_TIMEOUT : statusTimeout);
+    try {
+      return Optional.of(call(name, address, request, SlotUsageReport.class));
+    } catch (IOException e) {
+      return Optional.empty();
     }
   }
 

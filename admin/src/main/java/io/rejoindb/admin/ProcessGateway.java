@@ -3,6 +3,7 @@ package io.rejoindb.admin;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -11,6 +12,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches the processes of one cluster. Implementations are thread-safe. */
@@ -23,6 +25,9 @@ public interface ProcessGateway {
 
   /** Returns a process's recent events, or none if it does not answer. */
   List<RecentEvents.Event> fetchEvents(MemberName name, Address address);
+
+  /** Returns a replica's statistics per slot, if it answers. */
+  Optional<SlotUsageReport> fetchSlotUsage(MemberName name, Address address, boolean includesSizes);
 
   /** Sends {@code action} to a process's core for {@code group}. A failure is a rejection. */
   RequestResult send(MemberName name, Address address, GroupId group, AdminAction action);

@@ -6,6 +6,7 @@ import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AddressBook;
@@ -39,6 +40,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -56,6 +58,7 @@ public final class FakeCluster implements ProcessGateway {
   public final AdminClient client;
   public final List<SentAction> sentActions = new CopyOnWriteArrayList<>();
   public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
+  public SlotUsageReport slotUsage = new SlotUsageReport(0, List.of());
   public Consumer<MemberName> onObserve = _ -> {};
   public Predicate<SentAction> acceptsAction = _ -> true;
 
@@ -177,6 +180,12 @@ public final class FakeCluster implements ProcessGateway {
   @Override
   public List<RecentEvents.Event> fetchEvents(MemberName name, Address address) {
     return events.stream().filter(event -> event.member().equals(name)).toList();
+  }
+
+  @Override
+  public Optional<SlotUsageReport> fetchSlotUsage(
+      MemberName name, Address address, boolean includesSizes) {
+    return Optional.of(slotUsage);
   }
 
   @Override

@@ -37,6 +37,10 @@ final class ClusterOptions {
 
   /** Returns {@code groups} without duplicates, after checking that they exist. */
   static List<GroupId> checkGroups(AdminClient client, List<GroupId> groups) {
+    return checkGroups(client, "--group", groups);
+  }
+
+  static List<GroupId> checkGroups(AdminClient client, String optionName, List<GroupId> groups) {
     ClusterLayout layout = client.getConfig().getLayout();
     for (GroupId group : groups) {
       if (layout.isRemoved(group)) {
@@ -44,7 +48,11 @@ final class ClusterOptions {
       }
       if (!layout.hasGroup(group)) {
         throw new ConfigException(
-            "--group must be from 0 to " + (layout.getGroupIdLimit() - 1) + ", but is " + group);
+            optionName
+                + " must be from 0 to "
+                + (layout.getGroupIdLimit() - 1)
+                + ", but is "
+                + group);
       }
     }
     return groups.stream().distinct().toList();

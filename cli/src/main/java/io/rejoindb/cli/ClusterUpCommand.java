@@ -8,6 +8,7 @@ import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.testbed.cluster.ExitCleanup;
+import io.rejoindb.testbed.cluster.GroupChangeWatcher;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
@@ -16,10 +17,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +34,8 @@ import picocli.CommandLine.Spec;
     description = "Run a cluster on this machine until Ctrl-C. A second run reopens its data.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ClusterUpCommand implements Callable<Integer> {
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(200);
+
   @Spec CommandSpec spec;
 
   @Option(
@@ -63,7 +66,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     LocalCluster cluster =
         LocalCluster.open(config, LocalOptions.create(Launcher.getCurrent(), directory));
     Address seed = cluster.getAddresses().getAddress(cluster.getLocalNames().getFirst());
-    checkUnchanged("--groups", config.getLayout().groupCount());
+    checkUnchanged("--groups", config.getLayout().initialGroupCount());
     checkUnchanged("--group-size", config.getLayout().groupSize());
     checkUnchanged("--witnesses", config.getLayout().witnessesPerGroup());
     checkUnchanged("--base-port", seed.port());
@@ -77,7 +80,9 @@ final class ClusterUpCommand implements Callable<Integer> {
             rejoindb status --config %s
           """
               .formatted(seed.host(), seed.port(), configFile));
-      waitForAllExits(cluster.getAllProcesses());
+      try (var _ = new GroupChangeWatcher(cluster, report::printProgress)) {
+        waitForAllExits(cluster);
+      }
       return 1;
     }
   }
@@ -105,12 +110,14 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   /** Restarts nothing, so that a user can kill and restart single processes by hand. */
-  private void waitForAllExits(List<ServerProcess> processes) {
-    CompletableFuture.allOf(
-            processes.stream()
-                .map(process -> process.getHandle().onExit().thenRun(() -> reportExit(process)))
-                .toArray(CompletableFuture[]::new))
-        .join();
+  private void waitForAllExits(LocalCluster cluster) throws InterruptedException {
+    Set<ServerProcess> exitedProcesses = new HashSet<>();
+    while (exitedProcesses.size() < cluster.getAllProcesses().size()) {
+      Thread.sleep(EXIT_POLL_INTERVAL);
+      cluster.getAllProcesses().stream()
+          .filter(process -> !process.isAlive() && exitedProcesses.add(process))
+          .forEach(this::reportExit);
+    }
   }
 
   private void reportExit(ServerProcess process) {

@@ -40,13 +40,17 @@ final class PlacementCommand implements Callable<Integer> {
             configOption.loadConfig().getLayout(),
             Placement.readMachines(machineFile),
             basePort.value);
-    printWarning("machine", placement.machineRiskGroups());
-    printWarning("zone", placement.zoneRiskGroups());
+    printWarnings(placement, report);
     report.printReport(placement, AddressFile.formatAddresses(placement.addresses()));
     return 0;
   }
 
-  private void printWarning(String domain, List<GroupId> groups) {
+  static void printWarnings(Placement placement, ReportOptions report) {
+    printWarning("machine", placement.machineRiskGroups(), report);
+    printWarning("zone", placement.zoneRiskGroups(), report);
+  }
+
+  private static void printWarning(String domain, List<GroupId> groups, ReportOptions report) {
     if (!groups.isEmpty()) {
       report.printProgress(
           "Warning: the loss of one "

@@ -6,6 +6,7 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Ports;
 import io.rejoindb.config.Quantities;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -54,6 +55,10 @@ public final class RootCommand {
           RollingRestartCommand.class,
           GroupUpdateCommand.FinalizeUpgradeCommand.class,
           GroupUpdateCommand.ApplyConfigCommand.class,
+          AddGroupsCommand.class,
+          RebalanceCommand.class,
+          MoveSlotsCommand.class,
+          RemoveGroupCommand.class,
           MoveLeaderCommand.class,
           ReplaceMemberCommand.class,
           DrainCommand.class,
@@ -100,6 +105,7 @@ public final class RootCommand {
   public static CommandLine configure(CommandLine commandLine) {
     return commandLine
         .registerConverter(Duration.class, createConverter(Quantities::parseDuration))
+        .registerConverter(SlotSet.class, createConverter(SlotSet::parse))
         .registerConverter(Address.class, createConverter(Ports::parseAddress))
         .registerConverter(
             GroupId.class, createConverter(text -> new GroupId(Integer.parseInt(text))))

@@ -6,6 +6,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.testbed.cluster.ExitCleanup;
+import io.rejoindb.testbed.cluster.GroupChangeWatcher;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
@@ -94,19 +95,26 @@ final class SchedulerCommand implements Callable<Integer> {
     try (ExitCleanup _ = new ExitCleanup(cluster::close)) {
       Stream<List<Fault>> rounds = plan.createPlan(cluster);
       startProcesses(cluster);
-      Scheduler scheduler = new Scheduler(cluster, report::printProgress);
-      SchedulerReport result =
-          startTime == null
-              ? scheduler.run(rounds, plan.getDuration())
-              : scheduler.runAtFixedTimes(rounds, plan.getDuration(), startTime, roundInterval);
-      if (restartsAtEnd) {
-        cluster.killAll();
-        cluster.startAll();
+      try (var _ = new GroupChangeWatcher(cluster, report::printProgress)) {
+        return runPlan(cluster, rounds);
       }
-      report.printReport(result.toJson(), result.toText());
-      Thread.sleep(lingerTime);
-      return result.problems().isEmpty() ? 0 : 1;
     }
+  }
+
+  private int runPlan(LocalCluster cluster, Stream<List<Fault>> rounds)
+      throws IOException, InterruptedException {
+    Scheduler scheduler = new Scheduler(cluster, report::printProgress);
+    SchedulerReport result =
+        startTime == null
+            ? scheduler.run(rounds, plan.getDuration())
+            : scheduler.runAtFixedTimes(rounds, plan.getDuration(), startTime, roundInterval);
+    if (restartsAtEnd) {
+      cluster.killAll();
+      cluster.startAll();
+    }
+    report.printReport(result.toJson(), result.toText());
+    Thread.sleep(lingerTime);
+    return result.problems().isEmpty() ? 0 : 1;
   }
 
   private LocalCluster openCluster() throws IOException {

@@ -57,6 +57,13 @@ public final class AddressFile {
     TextFiles.replaceFile(file, formatAddresses(addresses), TextFiles.WORLD_READABLE);
   }
 
+  /** Adds lines to {@code file} atomically, and keeps its comments. */
+  public static void appendAddresses(Path file, Map<MemberName, Address> addresses)
+      throws IOException {
+    String text = TextFiles.readText(file).stripTrailing() + "\n" + formatAddresses(addresses);
+    TextFiles.replaceFile(file.toRealPath(), text, TextFiles.WORLD_READABLE);
+  }
+
   public static String formatAddresses(Map<MemberName, Address> addresses) {
     StringBuilder text = new StringBuilder();
     addresses.forEach(

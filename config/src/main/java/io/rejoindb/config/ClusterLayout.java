@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The groups of a cluster, their initial slot ranges and the names of their processes.
@@ -216,6 +217,15 @@ public record ClusterLayout(
     getGroups().forEach(group -> names.addAll(getMembers(group)));
     names.addAll(getAllWitnesses());
     return names;
+  }
+
+  /** Returns the data members and witness processes of {@code groups}. */
+  public List<MemberName> getProcesses(List<GroupId> groups) {
+    return Stream.concat(
+            groups.stream().map(this::getMembers), groups.stream().map(this::getWitnesses))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   private int getFirstSlot(int groupIndex) {

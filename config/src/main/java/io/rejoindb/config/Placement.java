@@ -86,9 +86,11 @@ public record Placement(
       List<MemberName> names = new ArrayList<>(layout.getMembers(group));
       names.addAll(layout.getWitnesses(group));
       layout.getMembers(group).forEach(member -> assigner.assign(member, 1, names));
-      assigner.placeLeader(
-          layout.getMemberName(group, group.getSeatIndex(0, layout.groupSize())),
-          layout.getMembers(group));
+      if (Collections.disjoint(existingAddresses.keySet(), layout.getMembers(group))) {
+        assigner.placeLeader(
+            layout.getMemberName(group, group.getSeatIndex(0, layout.groupSize())),
+            layout.getMembers(group));
+      }
       if (Collections.max(assigner.countBy(Machine::host, names).values()) > toleratedCount) {
         machineRiskGroups.add(group);
       }

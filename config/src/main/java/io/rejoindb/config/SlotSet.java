@@ -24,6 +24,21 @@ public record SlotSet(List<SlotRange> ranges) {
     return new SlotSet(List.of(new SlotRange(first, last)));
   }
 
+  /** Parses text such as {@code 0-99,200}. */
+  public static SlotSet parse(String text) {
+    List<SlotRange> ranges = new ArrayList<>();
+    for (String range : text.split(",", -1)) {
+      if (!range.strip().matches("[0-9]{1,5}(-[0-9]{1,5})?")) {
+        throw new IllegalArgumentException(
+            "expected slots such as 0-99,200, but got \"" + text + "\"");
+      }
+      String[] bounds = range.strip().split("-", -1);
+      ranges.add(
+          new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1])));
+    }
+    return new SlotSet(ranges);
+  }
+
   public boolean contains(int slot) {
     return findIndex(ranges, range -> range, slot) >= 0;
   }

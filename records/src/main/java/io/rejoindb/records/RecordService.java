@@ -3,7 +3,9 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
@@ -11,6 +13,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
+import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.records.serving.ShadowService;
@@ -49,6 +52,8 @@ public final class RecordService {
   private final Workers workers = new WorkerThreads();
   private volatile @Nullable RocksStateStore store;
   private volatile @Nullable ShadowService shadow;
+  private CompletableFuture<SlotSizes> slotSizes =
+      CompletableFuture.completedFuture(SlotSizes.EMPTY);
 
   /** Creates a service that belongs to no cluster. An empty store starts in the latest format. */
   public RecordService(
@@ -207,6 +212,30 @@ public final class RecordService {
     try (view) {
       return Optional.ofNullable(view)
           .map(rows -> KeyspaceUsage.readUsage(rows, options.tokenPolicy()));
+    }
+  }
+
+  /** Measures the applied state on a worker. Concurrent calls share one measurement. */
+  public synchronized CompletableFuture<SlotSizes> fetchSlotSizes() {
+    if (slotSizes.isDone()) {
+      slotSizes =
+          CompletableFuture.supplyAsync(
+              this::measureSlotSizes, task -> workers.executeTask(Workers.Pool.LONG_READS, task));
+    }
+    return slotSizes;
+  }
+
+  private SlotSizes measureSlotSizes() {
+    RocksStateStore current = store;
+    SlotOwnership ownership = getOwnership();
+    SlotSet slots =
+        ownership.moves().stream()
+            .map(SlotMove::slots)
+            .reduce(ownership.getOwnedSlots(), SlotSet::union);
+    try (RowView rows = current == null ? null : current.tryOpenSnapshot()) {
+      return current == null || rows == null
+          ? SlotSizes.EMPTY
+          : SlotSizes.measureSlots(rows, slots, current::estimateRangeBytes);
     }
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.admin.operation;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.GroupBatch;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap.PlanRecord;
 import io.rejoindb.consensus.model.ClusterId;
@@ -34,15 +35,15 @@ final class BootstrapFile implements AutoCloseable {
     this.clusterId = clusterId;
   }
 
-  /** Opens the file of {@code config}; it must be unspent and updatable. */
-  static BootstrapFile open(ClusterConfig config) throws IOException {
-    if (!Files.exists(config.getBootstrapFile())) {
+  /** Opens the file of {@code batch}; it must be unspent and updatable. */
+  static BootstrapFile open(ClusterConfig config, GroupBatch batch) throws IOException {
+    if (!Files.exists(config.getBootstrapFile(batch))) {
       throw new AdminException(
-          config.getBootstrapFile()
+          config.getBootstrapFile(batch)
               + " does not exist; init runs only with the file that config create wrote");
     }
     // Replacing a symbolic link would leave its target unspent.
-    Path file = config.getBootstrapFile().toRealPath();
+    Path file = config.getBootstrapFile(batch).toRealPath();
     // The file itself is replaced at each update, so the lock is on a sibling.
     FileChannel lockChannel =
         FileChannel.open(

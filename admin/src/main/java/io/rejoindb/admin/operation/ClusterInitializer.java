@@ -13,6 +13,7 @@ import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.AddressFile;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupBatch;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap.PlanRecord;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap.Step;
@@ -64,24 +65,30 @@ public final class ClusterInitializer {
    * @throws AdminException if it is refused, or at the timeout
    */
   public static ClusterStatus initialize(AdminClient client, Poller poller) {
+    return initialize(client, client.getConfig().getLayout().getBatches().getFirst(), poller);
+  }
+
+  static ClusterStatus initialize(AdminClient client, GroupBatch batch, Poller poller) {
+    List<GroupId> groups =
+        batch.getGroups().stream().filter(client.getConfig().getLayout()::hasGroup).toList();
     Optional<String> overlap = AddressFile.findPortOverlap(client.getGateway().readAddresses());
     if (overlap.isPresent()) {
       throw new AdminException("in the address file, " + overlap.get());
     }
-    try (BootstrapFile file = BootstrapFile.open(client.getConfig())) {
-      new ClusterInitializer(client, file).createGroups(poller);
+    try (BootstrapFile file = BootstrapFile.open(client.getConfig(), batch)) {
+      new ClusterInitializer(client, file).createGroups(groups, poller);
       file.markSpent();
     } catch (IOException e) {
       throw new AdminException(
-          "init must be able to update " + client.getConfig().getBootstrapFile() + ": " + e, e);
+          "init must be able to update " + client.getConfig().getBootstrapFile(batch) + ": " + e,
+          e);
     }
-    GroupUpdater.initializeGroups(client, poller);
-    return client.waitUntil(
-        client.getConfig().getLayout().getGroups(), GroupStatus::available, poller);
+    GroupUpdater.initializeGroups(client, groups, poller);
+    return client.waitUntil(groups, GroupStatus::available, poller);
   }
 
-  private void createGroups(Poller poller) throws IOException {
-    List<GroupId> pendingGroups = layout.getGroups();
+  private void createGroups(List<GroupId> groups, Poller poller) throws IOException {
+    List<GroupId> pendingGroups = groups;
     while (true) {
       List<GroupView> views = client.observeGroups(pendingGroups);
       Map<GroupId, Step> steps = decideSteps(views);

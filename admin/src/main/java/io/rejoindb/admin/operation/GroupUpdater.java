@@ -45,8 +45,8 @@ public final class GroupUpdater {
    * Activates the latest format in new groups. It waits for no member, since a witness may start
    * later, and skips a group in which an earlier build runs.
    */
-  static void initializeGroups(AdminClient client, Poller poller) {
-    new GroupUpdater(client, Mode.INITIALIZE).updateGroups(poller);
+  static void initializeGroups(AdminClient client, List<GroupId> groups, Poller poller) {
+    new GroupUpdater(client, Mode.INITIALIZE).updateGroups(groups, poller);
   }
 
   /**
@@ -69,7 +69,11 @@ public final class GroupUpdater {
   }
 
   private void updateGroups(Poller poller) {
-    List<GroupId> pendingGroups = client.getConfig().getLayout().getGroups();
+    updateGroups(client.getConfig().getLayout().getGroups(), poller);
+  }
+
+  private void updateGroups(List<GroupId> groups, Poller poller) {
+    List<GroupId> pendingGroups = groups;
     while (true) {
       Iterator<Optional<String>> results =
           Parallel.map(client.observeGroups(pendingGroups), this::updateGroup).iterator();

@@ -4,6 +4,8 @@ package io.rejoindb.admin.protocol;
 public final class Endpoints {
   public static final String STATUS = "/v1/status";
   public static final String EVENTS = "/v1/events";
+  public static final String SLOT_TRAFFIC = "/v1/slot-traffic";
+  public static final String SLOT_SIZES = "/v1/slot-sizes";
 
   /** Followed by an action's name, with the query parameter {@link #GROUP_PARAMETER}. */
   public static final String ACTION_PREFIX = "/v1/actions/";

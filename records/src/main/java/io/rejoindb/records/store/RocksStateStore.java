@@ -22,10 +22,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
@@ -308,6 +311,18 @@ public final class RocksStateStore implements StateStore, RowStore {
   public long getFileBytes() throws IOException {
     return readProperty("rocksdb.live-sst-files-size")
         + readProperty("rocksdb.live-blob-file-size");
+  }
+
+  /** Returns about how many bytes {@code range} takes, without blobs. The caller holds a lease. */
+  public long estimateRangeBytes(RowRange range) {
+    try (Slice start = new Slice(range.start().bytes());
+        Slice end = new Slice(range.end().bytes())) {
+      return database
+          .getApproximateSizes(
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
   }
 
   private long readProperty(String name) throws IOException {

@@ -47,7 +47,7 @@ final class ClusterCommands {
 
   /** The state is always ok: ioredis would give up the whole cluster for one group's election. */
   private static Reply describeCluster(Topology topology) {
-    int groupCount = topology.getGroups(topology.getSlotMap()).size();
+    int groupCount = topology.listGroups().size();
     long term = topology.getTerm(topology.getOwnGroup()).value();
     List<String> lines =
         List.of(

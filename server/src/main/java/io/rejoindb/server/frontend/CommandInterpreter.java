@@ -174,8 +174,7 @@ final class CommandInterpreter {
     if (sessionError != null) {
       return sessionError;
     }
-    return slot == Request.NO_SLOT
-            || topology.getSlotMap().getOwner(slot).equals(topology.getOwnGroup())
+    return slot == Request.NO_SLOT || topology.acceptsSlot(slot)
         ? null
         : GroupRedirects.createRedirect(client, slot, topology.getSlotMap().getOwner(slot));
   }

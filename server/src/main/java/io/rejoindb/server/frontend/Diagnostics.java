@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The process-wide state behind the {@link DiagnosticCommands}. Thread-safe. */
@@ -22,6 +23,12 @@ final class Diagnostics {
 
   /** Computes a reply of up to some megabytes on a bulk loop, where it delays no heartbeat. */
   Exchange startReport(ClientState client, Supplier<Reply> reportSupplier) {
+    return startReport(client, CompletableFuture.completedFuture(reportSupplier), Supplier::get);
+  }
+
+  /** Computes a reply once {@code input} is available. */
+  <T> Exchange startReport(
+      ClientState client, CompletableFuture<T> input, Function<T, Reply> reportBuilder) {
     if (!reportPermits.tryAcquire()) {
       return Exchange.ofReply(
           OverloadErrors.createError(
@@ -29,10 +36,11 @@ final class Diagnostics {
     }
     ConnectionLoop loop = client.context.loops().chooseBulkLoop(client.id);
     return Exchange.ofFutureReply(
-        CompletableFuture.supplyAsync(
-                () -> {
+        input
+            .thenApplyAsync(
+                value -> {
                   loop.addWork(1);
-                  return reportSupplier.get();
+                  return reportBuilder.apply(value);
                 },
                 loop.getEventLoop())
             .exceptionally(failure -> Reply.error("ERR the report failed: " + failure))

@@ -10,13 +10,16 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.Forwarder;
 import io.rejoindb.records.serving.ForwardingReceiver;
 import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
@@ -28,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The client port of a replica. Any thread may call it. */
@@ -144,6 +148,20 @@ public final class Frontend {
     channel.pipeline().addLast(new EarlyInput());
     // A channel can change its event loop only once its registration is complete.
     coreLoop.execute(() -> acceptChannel(channel));
+  }
+
+  /** Returns the slots that have traffic or, if {@code includesSizes}, keys. It blocks. */
+  public SlotUsageReport measureSlotUsage(boolean includesSizes) {
+    SlotSizes sizes = includesSizes ? context.replica().fetchSlotSizes().join() : SlotSizes.EMPTY;
+    Topology topology = context.topology();
+    int groupIdLimit =
+        Math.max(
+            topology.getLayout().getGroupIdLimit(), topology.listGroups().getLast().value() + 1);
+    return new SlotUsageReport(
+        groupIdLimit,
+        SlotStatsCommand.listUsage(context, IntStream.range(0, HashSlots.SLOT_COUNT), sizes)
+            .filter(usage -> usage.requestCount() > 0 || usage.keyCount() > 0)
+            .toList());
   }
 
   /** Starts to listen. It may be called again after a failure. */

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
+import io.rejoindb.records.keyspace.SlotSizes;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,10 @@ public interface LocalReplica {
   /** Returns the usage of the applied state, if that can be read. It never fails. */
   default CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
     return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  default CompletableFuture<SlotSizes> fetchSlotSizes() {
+    return CompletableFuture.completedFuture(SlotSizes.EMPTY);
   }
 
   /** Returns whether the configured layout was compared with the group's, and may be published. */

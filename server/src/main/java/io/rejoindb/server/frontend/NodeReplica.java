@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
+import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import java.time.Instant;
@@ -65,5 +66,10 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   @Override
   public CompletableFuture<Optional<KeyspaceUsage>> fetchUsage() {
     return requireNonNull(node.findRecordService()).fetchUsage();
+  }
+
+  @Override
+  public CompletableFuture<SlotSizes> fetchSlotSizes() {
+    return requireNonNull(node.findRecordService()).fetchSlotSizes();
   }
 }

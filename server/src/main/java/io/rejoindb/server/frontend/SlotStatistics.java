@@ -1,13 +1,11 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.records.serving.Request;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The estimated traffic of each slot since the process started. Thread-safe. */
 final class SlotStatistics {
-  static final List<String> METRIC_NAMES = List.of("requests", "writes", "network-bytes-in");
 
   /** The type byte, a two-digit length and two line ends. */
   private static final int ARGUMENT_FRAMING_BYTES = 7;
@@ -16,14 +14,6 @@ final class SlotStatistics {
 
   /** The totals of one slot. */
   record Traffic(long requestCount, long writeCount, long inputBytes) {
-    /** {@code metricIndex} is an index of {@link #METRIC_NAMES}. */
-    long getMetric(int metricIndex) {
-      return switch (metricIndex) {
-        case 0 -> requestCount;
-        case 1 -> writeCount;
-        default -> inputBytes;
-      };
-    }
 
     Traffic addTraffic(Traffic other) {
       return new Traffic(

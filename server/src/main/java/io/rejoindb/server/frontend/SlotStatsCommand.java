@@ -1,16 +1,29 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.admin.protocol.SlotUsageReport.SlotUsage;
 import io.rejoindb.config.SlotMap;
+import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** {@code CLUSTER SLOT-STATS}, for the slots of this process's group. */
 final class SlotStatsCommand {
-  private record Row(int slot, SlotStatistics.Traffic traffic) {}
+  private record Metric(String name, ToLongFunction<SlotUsage> getter) {}
+
+  private static final List<Metric> METRICS =
+      List.of(
+          new Metric("requests", SlotUsage::requestCount),
+          new Metric("writes", SlotUsage::writeCount),
+          new Metric("network-bytes-in", SlotUsage::inputBytes),
+          new Metric("key-count", SlotUsage::keyCount),
+          new Metric("size-bytes", SlotUsage::sizeBytes));
+  private static final List<String> METRIC_NAMES = METRICS.stream().map(Metric::name).toList();
 
   private SlotStatsCommand() {}
 
@@ -31,17 +44,16 @@ final class SlotStatsCommand {
     return listSlots(
         client,
         IntStream.rangeClosed((int) firstSlot, (int) lastSlot),
-        Comparator.comparingInt(Row::slot),
+        Comparator.comparingInt(SlotUsage::slot),
         HashSlots.SLOT_COUNT);
   }
 
   private static Exchange executeOrderBy(ClientState client, LocalArguments arguments) {
-    int metricIndex = SlotStatistics.METRIC_NAMES.indexOf(arguments.getKeyword(3));
+    int metricIndex = METRIC_NAMES.indexOf(arguments.getKeyword(3));
     if (metricIndex < 0) {
       return Exchange.ofReply(
           Reply.error(
-              "ERR the metric of ORDERBY must be one of "
-                  + String.join(", ", SlotStatistics.METRIC_NAMES)));
+              "ERR the metric of ORDERBY must be one of " + String.join(", ", METRIC_NAMES)));
     }
     long limit = HashSlots.SLOT_COUNT;
     boolean isAscending = false;
@@ -60,7 +72,7 @@ final class SlotStatsCommand {
       return Exchange.ofReply(
           Reply.error("ERR LIMIT must be between 1 and " + HashSlots.SLOT_COUNT));
     }
-    Comparator<Row> order = Comparator.comparingLong(row -> row.traffic().getMetric(metricIndex));
+    Comparator<SlotUsage> order = Comparator.comparingLong(METRICS.get(metricIndex).getter());
     return listSlots(
         client,
         IntStream.range(0, HashSlots.SLOT_COUNT),
@@ -69,28 +81,44 @@ final class SlotStatsCommand {
   }
 
   private static Exchange listSlots(
-      ClientState client, IntStream slots, Comparator<Row> order, long limit) {
-    var topology = client.context.topology();
-    SlotMap slotMap = topology.getSlotMap();
-    Diagnostics diagnostics = client.context.diagnostics();
-    return diagnostics.startReport(
-        client,
-        () ->
-            Reply.array(
-                slots
-                    .filter(slot -> slotMap.getOwner(slot).equals(topology.getOwnGroup()))
-                    .mapToObj(slot -> new Row(slot, diagnostics.slotStatistics.getTraffic(slot)))
-                    .sorted(order)
-                    .limit(limit)
-                    .map(SlotStatsCommand::formatRow)
-                    .toList()));
+      ClientState client, IntStream slots, Comparator<SlotUsage> order, long limit) {
+    return client
+        .context
+        .diagnostics()
+        .startReport(
+            client,
+            client.context.replica().fetchSlotSizes(),
+            sizes ->
+                Reply.array(
+                    listUsage(client.context, slots, sizes)
+                        .sorted(order)
+                        .limit(limit)
+                        .map(SlotStatsCommand::formatRow)
+                        .toList()));
   }
 
-  private static Reply formatRow(Row row) {
+  /** Returns the usage of those of {@code slots} that this process's group owns. */
+  static Stream<SlotUsage> listUsage(FrontendContext context, IntStream slots, SlotSizes sizes) {
+    SlotMap slotMap = context.topology().getSlotMap();
+    return slots
+        .filter(slot -> slotMap.getOwner(slot).equals(context.topology().getOwnGroup()))
+        .mapToObj(slot -> {
+          SlotStatistics.Traffic traffic = context.diagnostics().slotStatistics.getTraffic(slot);
+          return new SlotUsage(
+              slot,
+              traffic.requestCount(),
+              traffic.writeCount(),
+              traffic.inputBytes(),
+              sizes.getKeyCount(slot),
+              sizes.getSizeBytes(slot));
+        });
+  }
+
+  private static Reply formatRow(SlotUsage row) {
     List<Reply> fields = new ArrayList<>();
-    for (int index = 0; index < SlotStatistics.METRIC_NAMES.size(); index++) {
-      fields.add(Reply.bulk(SlotStatistics.METRIC_NAMES.get(index)));
-      fields.add(Reply.integer(row.traffic().getMetric(index)));
+    for (Metric metric : METRICS) {
+      fields.add(Reply.bulk(metric.name()));
+      fields.add(Reply.integer(metric.getter().applyAsLong(row)));
     }
     return Reply.array(Reply.integer(row.slot()), Reply.map(fields));
   }

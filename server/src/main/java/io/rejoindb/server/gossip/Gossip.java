@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -103,8 +103,8 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   /** Takes the ownership that this replica has applied. Any thread may call it. */
-  public void onOwnershipChanged(List<SlotClaim> claims) {
-    agent.onOwnershipChanged(claims);
+  public void onOwnershipChanged(SlotOwnership ownership) {
+    agent.onOwnershipChanged(ownership);
   }
 
   @Override

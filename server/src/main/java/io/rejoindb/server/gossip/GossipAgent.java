@@ -2,6 +2,7 @@ package io.rejoindb.server.gossip;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Seat;
@@ -106,8 +107,8 @@ public final class GossipAgent implements OutsideWatermarks {
   }
 
   /** Takes the ownership that this replica has applied. Any thread may call it. */
-  public void onOwnershipChanged(List<SlotClaim> claims) {
-    topology.setOwnClaims(claims);
+  public void onOwnershipChanged(SlotOwnership ownership) {
+    topology.setOwnership(ownership);
     host.schedule(Duration.ZERO, this::publishStatus);
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.server.gossip;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMap;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -44,6 +45,7 @@ public final class Topology {
   /** Grows beyond the layout when gossip tells of an added group. */
   private volatile AtomicReferenceArray<@Nullable GroupView> views;
 
+  private volatile SlotOwnership ownership;
   private volatile List<SlotClaim> ownClaims = List.of();
 
   /** Null after a claim has changed. Written under this object's lock. */
@@ -71,6 +73,7 @@ public final class Topology {
             .findGroup(name)
             .orElseThrow(() -> new IllegalArgumentException(name + " is not a data member"));
     this.configuredAddresses = configuredAddresses;
+    this.ownership = SlotOwnership.createInitial(layout.getInitialSlots(ownGroup));
     this.views = new AtomicReferenceArray<>(layout.getGroupIdLimit());
   }
 
@@ -114,9 +117,30 @@ public final class Topology {
   }
 
   /** Takes the ownership that this replica has applied. Any thread may call it. */
-  public void setOwnClaims(List<SlotClaim> claims) {
-    ownClaims = claims.stream().filter(claim -> claim.epoch() > 0).toList();
-    invalidateSlotMap();
+  public void setOwnership(SlotOwnership applied) {
+    ownership = applied;
+    List<SlotClaim> claims =
+        applied.assignments().stream()
+            .filter(assignment -> assignment.epoch() > 0 && !applied.needsConfirmation())
+            .map(assignment ->
+                new SlotClaim(
+                    assignment.slots(),
+                    Objects.requireNonNullElse(assignment.recipient(), ownGroup),
+                    assignment.epoch()))
+            .toList();
+    if (!claims.equals(ownClaims)) {
+      ownClaims = claims;
+      invalidateSlotMap();
+    }
+  }
+
+  /** Returns whether a request for {@code slot} is for this group's leader to decide. */
+  public boolean acceptsSlot(int slot) {
+    return ownership.acceptsSlot(slot) || getSlotMap().getOwner(slot).equals(ownGroup);
+  }
+
+  public List<GroupId> listGroups() {
+    return getGroups(getSlotMap());
   }
 
   /**
@@ -232,7 +256,7 @@ public final class Topology {
         : layout.getMemberName(group, seatIndex);
   }
 
-  @Nullable GroupView findView(GroupId group) {
+  public @Nullable GroupView findView(GroupId group) {
     AtomicReferenceArray<@Nullable GroupView> current = views;
     return group.value() < current.length() ? current.get(group.value()) : null;
   }

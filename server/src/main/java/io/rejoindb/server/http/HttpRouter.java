@@ -84,6 +84,9 @@ final class HttpRouter {
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getStatus()));
       case Endpoints.EVENTS ->
           runAuthorized(call, AccessRole.READ_ONLY, () -> HttpResult.ofJson(inspector.getEvents()));
+      case Endpoints.SLOT_TRAFFIC, Endpoints.SLOT_SIZES ->
+          runAuthorized(
+              call, AccessRole.READ_ONLY, () -> reportSlotUsage(path.equals(Endpoints.SLOT_SIZES)));
       case Endpoints.DIGEST ->
           runAuthorized(
               call,
@@ -101,6 +104,13 @@ final class HttpRouter {
               call.getGroup(), new MemberName(call.getParameter(Endpoints.MEMBER_PARAMETER)));
       default -> HttpResult.ofText(HttpResponseStatus.NOT_FOUND, "no such path");
     };
+  }
+
+  private HttpResult reportSlotUsage(boolean includesSizes) {
+    return metricSources
+        .measureSlotUsage(includesSizes)
+        .map(HttpResult::ofJson)
+        .orElseGet(() -> HttpResult.ofText(HttpResponseStatus.NOT_FOUND, "a witness has no slots"));
   }
 
   private HttpResult runAuthorized(

@@ -1,5 +1,6 @@
 package io.rejoindb.server.http;
 
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;
@@ -23,6 +24,10 @@ public interface MetricSources {
   }
 
   default Optional<TransferProgress> findTransferProgress() {
+    return Optional.empty();
+  }
+
+  default Optional<SlotUsageReport> measureSlotUsage(boolean includesSizes) {
     return Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
@@ -105,6 +106,7 @@ final class DataMember implements Member {
             node.getEventLoop(),
             this::findStatus,
             mismatch -> StorageEvents.reportFailure(node, mismatch));
+    records.addOwnershipListener(gossip::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =
@@ -194,6 +196,11 @@ final class DataMember implements Member {
   @Override
   public Optional<Integer> findClientConnectionCount() {
     return Optional.of(frontend.getConnectionCount());
+  }
+
+  @Override
+  public Optional<SlotUsageReport> measureSlotUsage(boolean includesSizes) {
+    return Optional.of(frontend.measureSlotUsage(includesSizes));
   }
 
   @Override

@@ -85,7 +85,8 @@ class DiagnosticCommandsTest extends FrontendTestBase {
                 .requestCount())
         .isBetween(5_000L, 9_500L);
     assertThat(client.call("CLUSTER SLOT-STATS SLOTSRANGE 8191 9000"))
-        .isEqualTo("[[8191, [requests, 0, writes, 0, network-bytes-in, 0]]]");
+        .isEqualTo(
+            "[[8191, [requests, 0, writes, 0, network-bytes-in, 0, key-count, 0, size-bytes, 0]]]");
   }
 
   @Test
@@ -101,7 +102,7 @@ class DiagnosticCommandsTest extends FrontendTestBase {
                 "RJ.HOTKEYS 0",
                 "CONFIG SET slowlog-log-slower-than x",
                 "CLUSTER SLOT-STATS SLOTSRANGE 0 16384",
-                "CLUSTER SLOT-STATS ORDERBY key-count",
+                "CLUSTER SLOT-STATS ORDERBY cpu-usec",
                 "CLUSTER SLOT-STATS ORDERBY writes LIMIT 0"))
         .allMatch(reply -> reply.startsWith("-ERR "));
   }

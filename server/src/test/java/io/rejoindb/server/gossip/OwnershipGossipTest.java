@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -20,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OwnershipGossipTest {
   private static final GroupId FIRST = new GroupId(0);
   private static final GroupId ADDED = new GroupId(2);
-  private static final SlotRange SLOTS = new SlotRange(10, 19);
+  private static final SlotSet SLOTS = SlotSet.ofRange(10, 19);
+  private static final SlotOwnership NO_SLOTS = SlotOwnership.createInitial(List.of());
 
   @Test
   void spreadsAnAddedGroupAndItsSlotsToProcessesWithAnOldLayout() {
@@ -32,17 +34,17 @@ class OwnershipGossipTest {
       added.gossip.start();
       added.startLeading(1, 1);
 
-      added.gossip.onOwnershipChanged(List.of(new SlotClaim(SLOTS, ADDED, 1)));
+      added.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, 1, null));
       waitForOwner(cluster, ADDED);
       assertThat(source.topology.getMembers(ADDED).getFirst().name()).isEqualTo(added.name);
       assertThat(source.topology.getSlotMap().getRanges(FIRST))
           .containsExactly(new SlotRange(0, 9), new SlotRange(20, 8191));
 
-      source.gossip.onOwnershipChanged(List.of(new SlotClaim(SLOTS, FIRST, 2)));
+      source.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, 2, null));
       waitForOwner(cluster, FIRST);
 
       // As after a forced recovery that lost the second move.
-      source.gossip.onOwnershipChanged(List.of());
+      source.gossip.onOwnershipChanged(NO_SLOTS);
       waitForOwner(cluster, ADDED);
     }
   }
@@ -56,7 +58,7 @@ class OwnershipGossipTest {
         new Topology(layout, name, GossipCluster.getAddress(name), _ -> Optional.empty());
     assertThat(topology.getGroups(topology.getSlotMap())).doesNotContain(ADDED);
 
-    topology.setOwnClaims(List.of(new SlotClaim(SLOTS, ADDED, 1)));
+    topology.setOwnership(NO_SLOTS.assignSlots(SLOTS, 1, ADDED));
 
     assertThat(topology.getGroups(topology.getSlotMap())).contains(ADDED);
   }
@@ -89,7 +91,7 @@ class OwnershipGossipTest {
     await()
         .until(() ->
             cluster.getMembers().stream()
-                .allMatch(member ->
-                    member.topology.getSlotMap().getOwner(SLOTS.last()).equals(expectedOwner)));
+                .allMatch(
+                    member -> member.topology.getSlotMap().getOwner(19).equals(expectedOwner)));
   }
 }

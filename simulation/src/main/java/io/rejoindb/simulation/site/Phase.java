@@ -8,6 +8,9 @@ enum Phase {
   COLD_RESTART(20 * SECOND),
   /** Only the commit positions change. */
   STEADY(10 * SECOND),
+  /** Up to 32 groups a second each give a slot to another. */
+  MOVES(10 * SECOND),
+
   /** Each group restarts its members one after the other, within 60 s. */
   ROLLING_RESTART(65 * SECOND),
   /** One zone of three loses power. */

@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.site;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -87,6 +88,15 @@ final class SiteReplica implements GossipHost {
   /** Returns whether this process lists the leader of {@code term} or a later one. */
   boolean knowsLeader(GroupId group, Term term) {
     return !term.isAfter(topology.getTerm(group));
+  }
+
+  /** Returns whether the view of the claim's owner has its epoch or a later one. */
+  boolean knowsClaim(SlotClaim claim) {
+    var view = topology.findView(claim.owner());
+    return view != null
+        && view.claims().stream()
+            .anyMatch(known ->
+                known.slots().contains(claim.slots().first()) && known.epoch() >= claim.epoch());
   }
 
   void addLink(GossipLink link) {

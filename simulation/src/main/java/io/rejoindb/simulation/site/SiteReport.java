@@ -31,7 +31,7 @@ public final class SiteReport {
   public static void writeReport(int groupCount, Consumer<String> output) {
     output.accept(
         """
-        | Groups | Phase | Messages/s | kB/s | kB in all | Links, max | New leaders | Spread, median | max \
+        | Groups | Phase | Messages/s | kB/s | kB in all | Links, max | New leaders or owners | Spread, median | max \
         | Settled after | Stale replicas |
         | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |\
         """);
@@ -52,6 +52,7 @@ public final class SiteReport {
     for (Phase phase : Phase.values()) {
       output.accept(formatRow(groupCount, phase, site.runPhase(phase)));
     }
+    output.accept("\nSlots with a wrong owner in one replica's map: " + site.countWrongOwners());
     return GossipCodec.encode(new GossipMessage.Views(site.getViews()));
   }
 

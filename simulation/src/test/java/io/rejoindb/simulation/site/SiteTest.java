@@ -17,6 +17,7 @@ class SiteTest {
 
     for (Phase phase : Phase.values()) {
       results.put(phase, site.runPhase(phase));
+      assertThat(site.countWrongOwners()).as("after %s", phase).isZero();
     }
 
     assertThat(results.values())
@@ -24,6 +25,7 @@ class SiteTest {
     assertThat(results.get(Phase.COLD_RESTART).spreadTimes())
         .hasSizeGreaterThanOrEqualTo(GROUP_COUNT);
     assertThat(results.get(Phase.ZONE_FAILURE).spreadTimes()).isNotEmpty();
+    assertThat(results.get(Phase.MOVES).spreadTimes()).hasSize(288);
     // Three watermarks a second and a heartbeat on each link, but no view.
     assertThat(results.get(Phase.STEADY).messageCount()).isBetween(30.0, 40.0);
   }

@@ -54,6 +54,16 @@ public interface BenchCluster {
   /** Waits until every member of {@code group} is a voter that has caught up. */
   void waitUntilHealthy(GroupId group) throws InterruptedException;
 
+  /** Adds groups without slots until there are {@code totalCount}. */
+  default void addGroups(int totalCount) throws IOException, InterruptedException {
+    throw new BenchException("this system's driver cannot add groups");
+  }
+
+  /** Spreads the slots over all groups, and returns the number of moves. */
+  default int rebalanceSlots() throws InterruptedException {
+    throw new BenchException("this system's driver cannot move slots");
+  }
+
   /** A leader and its term. */
   record Leader(MemberName name, Term term) {}
 }

@@ -3,8 +3,13 @@ package io.rejoindb.testbed.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.slots.MovePlanner;
+import io.rejoindb.admin.slots.MoveRunner;
+import io.rejoindb.admin.slots.PlannedMove;
+import io.rejoindb.admin.slots.RebalanceGoal;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -12,6 +17,7 @@ import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Volumes;
+import io.rejoindb.testbed.history.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +94,22 @@ public final class LocalBenchCluster implements BenchCluster {
               return status.healthy();
             },
             new Poller(HEALTH_TIMEOUT, _ -> {}));
+  }
+
+  @Override
+  public void addGroups(int totalCount) throws IOException, InterruptedException {
+    cluster.addGroups(totalCount);
+  }
+
+  @Override
+  public int rebalanceSlots() throws InterruptedException {
+    Poller poller = new Poller(HEALTH_TIMEOUT, _ -> checkNoProcessCrashed());
+    List<PlannedMove> moves =
+        new MovePlanner(cluster.getAdmin(), () -> poller)
+            .planRebalance(RebalanceGoal.DEFAULT, ScenarioRun.SETTLE_TIME)
+            .moves();
+    new MoveRunner(cluster.getAdmin(), Integer.MAX_VALUE, _ -> {}).runMoves(moves, poller);
+    return moves.size();
   }
 
   /** Throws {@link BenchException} if a process has exited by itself. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * Restarts every data member, in all groups at once and in as many rounds as fit in the duration.
@@ -24,9 +25,16 @@ final class RollingRestartScript implements Script {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
 
   private final boolean injectsFaults;
+  private final BooleanSupplier isExtended;
   private final AtomicInteger nextRestartIndex = new AtomicInteger();
 
   RollingRestartScript(boolean injectsFaults) {
+    this(injectsFaults, () -> false);
+  }
+
+  /** Creates a script that continues beyond the duration while {@code isExtended}. */
+  RollingRestartScript(boolean injectsFaults, BooleanSupplier isExtended) {
+    this.isExtended = isExtended;
     this.injectsFaults = injectsFaults;
   }
 
@@ -38,14 +46,15 @@ final class RollingRestartScript implements Script {
     Thread.sleep(ScenarioRun.SETTLE_TIME);
   }
 
-  private void restartGroup(ScenarioRun run, GroupId group)
-      throws IOException, InterruptedException {
+  void restartGroup(ScenarioRun run, GroupId group) throws IOException, InterruptedException {
     // Staggered, because otherwise every group would start a JVM at the same moment.
     int groupCount = run.cluster.getLayout().groupCount();
     Thread.sleep(RESTART_INTERVAL.multipliedBy(2L * group.value()).dividedBy(groupCount));
     List<MemberName> members = run.cluster.getLayout().getMembers(group);
     Set<MemberName> savedMembers = new HashSet<>();
-    for (int index = 0; index < members.size() || run.getRemainingTime().isPositive(); index++) {
+    for (int index = 0;
+        index < members.size() || run.getRemainingTime().isPositive() || isExtended.getAsBoolean();
+        index++) {
       MemberName member = members.get(index % members.size());
       stopMember(run, member, savedMembers);
       long startNanos = System.nanoTime();

@@ -15,6 +15,8 @@ public enum Scenario {
   ROLLING_RESTART_FAULTY,
   /** A rolling restart at 5,000 writes and 20,000 reads per second and group. */
   ROLLING_RESTART_HOT,
+  /** The groups are doubled and rebalanced during a faulty rolling restart. */
+  GROW,
   LEADER_KILL,
   LEADER_PAUSE,
   /** The leader is cut off from its peers, but not from clients. */
@@ -56,6 +58,7 @@ public enum Scenario {
       case STEADY -> ScenarioRun::sleepUntilEnd;
       case ROLLING_RESTART, ROLLING_RESTART_HOT -> new RollingRestartScript(false);
       case ROLLING_RESTART_FAULTY -> new RollingRestartScript(true);
+      case GROW -> new GrowthScript();
       case LEADER_KILL -> new LeaderFailureScript(Operation.KILL, Operation.START);
       case LEADER_PAUSE -> new LeaderFailureScript(Operation.PAUSE, Operation.RESUME);
       case LEADER_PARTITION -> new LeaderFailureScript(Operation.ISOLATE, Operation.RECONNECT);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.ClusterInitializer;
+import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,25 +35,29 @@ public final class LocalCluster implements AutoCloseable {
   /** Generous, because a test machine may have two cores for dozens of JVMs. */
   public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private final ClusterConfig config;
   private final LocalOptions options;
-  private final @Nullable PortRange portRange;
+  private final List<PortRange> portRanges = new CopyOnWriteArrayList<>();
   private final Addresses addresses;
   private final Volumes volumes;
   private final Links links = new Links();
   private final ProcessStarter starter;
   private final Map<MemberName, ServerProcess> latestProcesses = new ConcurrentHashMap<>();
 
+  private volatile ClusterConfig config;
+
   private LocalCluster(ClusterConfig config, LocalOptions options, @Nullable PortRange portRange)
       throws IOException {
     this.config = config;
     this.options = options;
-    this.portRange = portRange;
+    if (portRange != null) {
+      portRanges.add(portRange);
+    }
     addresses =
         new Addresses(
             config
                 .findAddressFile()
-                .orElseThrow(() -> new ConfigException(config.getFile() + " has no address file")));
+                .orElseThrow(() -> new ConfigException(config.getFile() + " has no address file")),
+            config.getLayout());
     Path directory = options.directory().toAbsolutePath();
     volumes = new Volumes(directory.resolve("volumes"));
     starter = new ProcessStarter(options.launcher(), directory.resolve("logs"), links);
@@ -151,7 +157,7 @@ public final class LocalCluster implements AutoCloseable {
             name,
             volumes.getVolume(name),
             address,
-            isProxied ? addresses.getAddressBehindProxy(address) : address);
+            isProxied ? addresses.getAddressBehindProxy(name, address) : address);
     latestProcesses.put(name, process);
     return process;
   }
@@ -183,6 +189,44 @@ public final class LocalCluster implements AutoCloseable {
   public void initialize() {
     ClusterInitializer.initialize(getAdmin(), new Poller(TIMEOUT, _ -> {}));
     waitUntilHealthy();
+  }
+
+  /** Starts the processes of the groups that were added, and stops those of removed ones. */
+  public synchronized void applyGroupChanges() throws IOException, InterruptedException {
+    if (config.readCurrentLayout().equals(getLayout())) {
+      return;
+    }
+    List<MemberName> previousNames = getLocalNames();
+    ClusterConfig changed = ClusterConfig.load(config.getFile());
+    addresses.addNames(changed.getLayout());
+    config = changed;
+    List<MemberName> names = getLocalNames();
+    start(names.stream().filter(name -> !previousNames.contains(name)).toList());
+    for (MemberName name : previousNames) {
+      if (!names.contains(name)) {
+        getProcess(name).stop();
+      }
+    }
+  }
+
+  /** Does what {@code add-groups} does, on free ports, and waits until the new groups serve. */
+  public void addGroups(int totalCount) throws IOException, InterruptedException {
+    ClusterLayout extended = getLayout().withAddedGroups(totalCount - getLayout().groupCount());
+    List<MemberName> names = extended.getProcesses(extended.getBatches().getLast().getGroups());
+    PortRange ports =
+        PortRange.reserve(
+            Addresses.computePortCount(names.size(), options.proxiedGroupCount() > 0));
+    portRanges.add(ports);
+    Poller poller = new Poller(TIMEOUT, _ -> {});
+    AdminClient admin =
+        GroupAdder.extendConfig(
+            getAdmin(),
+            totalCount,
+            config.findAddressFile().orElseThrow(),
+            _ -> ConfigCreator.assignLoopbackAddresses(names, ports.getBasePort()),
+            poller);
+    applyGroupChanges();
+    GroupAdder.createGroups(admin, poller);
   }
 
   /** Sends SIGKILL to the latest processes of all {@code names} before waiting for any. */
@@ -242,7 +286,7 @@ public final class LocalCluster implements AutoCloseable {
   public void close() throws IOException {
     starter.close();
     addresses.restoreFile();
-    if (portRange != null) {
+    for (PortRange portRange : portRanges) {
       portRange.close();
     }
   }

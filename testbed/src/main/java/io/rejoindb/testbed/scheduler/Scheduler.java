@@ -7,6 +7,7 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.scheduler.SchedulerReport.Outcome;
@@ -92,7 +93,11 @@ public final class Scheduler {
   private void runRound(List<Fault> faults, Set<GroupId> healthyGroups)
       throws InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      faults.forEach(fault -> executor.execute(() -> runFault(fault, healthyGroups)));
+      // The plan may name a group that has since been removed.
+      Set<MemberName> names = Set.copyOf(cluster.getLayout().getAllProcesses());
+      faults.stream()
+          .filter(fault -> names.containsAll(fault.members()))
+          .forEach(fault -> executor.execute(() -> runFault(fault, healthyGroups)));
     }
     if (Thread.interrupted()) {
       throw new InterruptedException();

@@ -1,0 +1,118 @@
+package io.rejoindb.admin.operation;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.slots.OwnershipSurvey;
+import io.rejoindb.config.AddressFile;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupBatch;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** {@code add-groups}: extends the configuration, and creates the new groups once. */
+public final class GroupAdder {
+  private GroupAdder() {}
+
+  /** Returns the added groups that are configured, but whose creation has yet to complete. */
+  public static Optional<GroupBatch> findPendingBatch(ClusterConfig config) {
+    return config.getLayout().getBatches().stream()
+        .skip(1)
+        .filter(batch -> BootstrapFile.isUnspent(config.getBootstrapFile(batch)))
+        .findFirst();
+  }
+
+  /**
+   * Writes the files for a cluster of {@code totalCount} groups, unless they exist.
+   *
+   * @param addressFile gets the addresses of the new processes; null with only a template
+   * @param addressAssigner returns the addresses to append for the extended layout
+   * @return a client with the extended configuration
+   */
+  public static AdminClient extendConfig(
+      AdminClient client,
+      int totalCount,
+      @Nullable Path addressFile,
+      Function<ClusterLayout, Map<MemberName, Address>> addressAssigner,
+      Poller poller)
+      throws IOException {
+    ClusterConfig config = client.getConfig();
+    if (totalCount == config.getLayout().groupCount()) {
+      return client;
+    }
+    ClusterLayout extended = extendLayout(config, totalCount);
+    Map<MemberName, Address> addresses = addressAssigner.apply(extended);
+    checkAddresses(client.getGateway().readAddresses(), addresses);
+    OwnershipSurvey.waitForAllGroups(client, poller).checkLayoutIsCurrent(client);
+
+    GroupBatch batch = extended.getBatches().getLast();
+    if (!Files.exists(config.getBootstrapFile(batch))) {
+      ConfigCreator.createBootstrapFile(config.getBootstrapFile(batch), config.getClusterId());
+    }
+    try (BootstrapFile _ = BootstrapFile.open(config, batch)) {
+      if (!config.readCurrentLayout().equals(config.getLayout())) {
+        throw new AdminException("another command has changed " + config.getGroupChangesFile());
+      }
+      if (addressFile != null && !addresses.isEmpty()) {
+        AddressFile.appendAddresses(addressFile, addresses);
+      }
+      return new AdminClient(config.writeLayout(extended), client.getGateway());
+    }
+  }
+
+  /** Waits for the processes of the latest addition, and completes its groups. Idempotent. */
+  public static void createGroups(AdminClient client, Poller poller) {
+    ClusterLayout layout = client.getConfig().getLayout();
+    GroupBatch batch = layout.getBatches().getLast();
+    if (findPendingBatch(client.getConfig()).isPresent()) {
+      ClusterInitializer.initialize(client, batch, poller);
+    } else if (batch.firstId() > 0) {
+      GroupUpdater.initializeGroups(
+          client, batch.getGroups().stream().filter(layout::hasGroup).toList(), poller);
+    }
+  }
+
+  private static ClusterLayout extendLayout(ClusterConfig config, int totalCount) {
+    ClusterLayout layout = config.getLayout();
+    int maxCount = ClusterLayout.SLOT_COUNT - layout.changes().removedGroups().size();
+    if (totalCount < layout.groupCount() || totalCount > maxCount) {
+      throw new ConfigException(
+          "--total must be from the present %d to %d, but is %d"
+              .formatted(layout.groupCount(), maxCount, totalCount));
+    }
+    if (findPendingBatch(config).isPresent()) {
+      throw new AdminException(
+          "an earlier addition is incomplete; first run add-groups --total " + layout.groupCount());
+    }
+    return layout.withAddedGroups(totalCount - layout.groupCount());
+  }
+
+  private static void checkAddresses(
+      Map<MemberName, Address> existing, Map<MemberName, Address> added) {
+    Set<Address> usedAddresses = new HashSet<>(existing.values());
+    added.forEach((name, address) -> {
+      if (usedAddresses.contains(address)) {
+        throw new AdminException(name + " would get " + address + ", which is in use");
+      }
+    });
+    Map<MemberName, Address> all = new LinkedHashMap<>(existing);
+    all.putAll(added);
+    Optional<String> overlap = AddressFile.findPortOverlap(all);
+    if (overlap.isPresent()) {
+      throw new AdminException(overlap.get());
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.rejoindb.admin.slots;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Measures a cluster, and returns a validated plan. It changes nothing. */
+public final class MovePlanner {
+
+  private final AdminClient client;
+  private final Supplier<Poller> pollerFactory;
+  private final SlotMeasurements measurements = new SlotMeasurements();
+
+  /** Creates a planner for one plan. Each wait uses a new poller. */
+  public MovePlanner(AdminClient client, Supplier<Poller> pollerFactory) {
+    this.client = client;
+    this.pollerFactory = pollerFactory;
+  }
+
+  /**
+   * Plans to give {@code slots} to {@code target}. The plan includes their moves that run already.
+   */
+  public MovePlan planMove(SlotSet slots, GroupId target) {
+    OwnershipSurvey survey =
+        OwnershipSurvey.waitUntil(
+            client,
+            current ->
+                current.hasLeader(target)
+                    ? current.describeMissingOwners(slots)
+                    : Optional.of("a leader in group " + target),
+            pollerFactory.get());
+    Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
+    ownedSlots
+        .entrySet()
+        .removeIf(entry -> !entry.getKey().equals(target) && !entry.getValue().intersects(slots));
+    measurements.measureSizes(client, ownedSlots.keySet(), pollerFactory.get());
+    List<PlannedMove> moves = new ArrayList<>();
+    ownedSlots.keySet().stream()
+        .filter(source -> !source.equals(target))
+        .forEach(source -> moves.addAll(planFromSource(survey, source, target, slots)));
+
+    return MovePlan.create(moves, ownedSlots, measurements);
+  }
+
+  private List<PlannedMove> planFromSource(
+      OwnershipSurvey survey, GroupId source, GroupId target, SlotSet slots) {
+    SlotSet remaining = survey.getOwnership(source).getOwnedSlots().intersect(slots);
+    List<SlotSet> parts = new ArrayList<>();
+    for (SlotMove running : survey.getOwnership(source).listMoves(remaining)) {
+      if (!running.isUndecided()) {
+        continue;
+      }
+      if (!running.peer().equals(target) || !slots.containsAll(running.slots())) {
+        throw new AdminException(
+            "slots %s are being moved from group %s to group %s; wait, or run rebalance --abort"
+                .formatted(running.slots(), source, running.peer()));
+      }
+      parts.add(running.slots());
+      remaining = remaining.subtract(running.slots());
+    }
+    parts.add(remaining);
+    return parts.stream()
+        .filter(part -> !part.isEmpty())
+        .map(part -> new PlannedMove(source, target, part, measurements.sumSizeBytes(part)))
+        .toList();
+  }
+
+  /** Returns the moves that run now, and that have yet to be decided. */
+  public List<PlannedMove> listRunningMoves() {
+    OwnershipSurvey survey = OwnershipSurvey.waitForAllGroups(client, pollerFactory.get());
+    survey.checkLayoutIsCurrent(client);
+    List<GroupId> sources =
+        survey.getGroups().stream()
+            .filter(group ->
+                survey.getOwnership(group).moves().stream().anyMatch(SlotMove::isUndecided))
+            .toList();
+    measurements.measureSizes(client, sources, pollerFactory.get());
+    return sources.stream()
+        .flatMap(source ->
+            survey.getOwnership(source).moves().stream()
+                .filter(SlotMove::isUndecided)
+                .map(move ->
+                    new PlannedMove(
+                        source,
+                        move.peer(),
+                        move.slots(),
+                        measurements.sumSizeBytes(move.slots()))))
+        .toList();
+  }
+
+  /** Measures the load for {@code sampleTime}, and plans the moves that reach {@code goal}. */
+  public MovePlan planRebalance(RebalanceGoal goal, Duration sampleTime)
+      throws InterruptedException {
+    int reservedCount = goal.emptiedGroups().size() + goal.isolatedSlots().size();
+    if (reservedCount >= client.getConfig().getLayout().groupCount()) {
+      throw new AdminException("no group would be left for the other slots; run add-groups first");
+    }
+    measurements.measureLoads(
+        client, OwnershipSurvey.waitForAllGroups(client, pollerFactory.get()), sampleTime);
+    measurements.measureSizes(
+        client, client.getConfig().getLayout().getGroups(), pollerFactory.get());
+    OwnershipSurvey survey =
+        OwnershipSurvey.waitUntil(
+            client,
+            current ->
+                current
+                    .describeMissingLeaders()
+                    .or(() -> current.describeMissingOwners(SlotSet.ALL)),
+            pollerFactory.get());
+    Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
+    List<PlannedMove> moves = RebalancePlanner.planMoves(ownedSlots, measurements, goal);
+
+    return MovePlan.create(moves, ownedSlots, measurements);
+  }
+
+  private static Map<GroupId, SlotSet> listOwnedSlots(OwnershipSurvey survey) {
+    Map<GroupId, SlotSet> ownedSlots = new TreeMap<>();
+    survey
+        .getGroups()
+        .forEach(group -> ownedSlots.put(group, survey.getOwnership(group).getOwnedSlots()));
+    return ownedSlots;
+  }
+}

@@ -1,0 +1,148 @@
+package io.rejoindb.admin.slots;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The ownership that the groups' leaders reported in one round of status requests. */
+public final class OwnershipSurvey {
+  private final Map<GroupId, GroupView> views = new TreeMap<>();
+  private final Map<GroupId, SlotsReport> reports = new TreeMap<>();
+
+  private OwnershipSurvey(List<GroupView> groupViews) {
+    for (GroupView view : groupViews) {
+      views.put(view.group(), view);
+      if (view.findConfirmedCommitIndex().isPresent()) {
+        checkFormat(view);
+        reports.put(
+            view.group(), requireNonNull(requireNonNull(getLeader(view.group()).status()).slots()));
+      }
+    }
+  }
+
+  /**
+   * Asks {@code groups}, and omits those without a leader that a majority confirms.
+   *
+   * @throws AdminException if one has a format without moves
+   */
+  static OwnershipSurvey surveyGroups(AdminClient client, Collection<GroupId> groups) {
+    return new OwnershipSurvey(client.observeGroups(groups));
+  }
+
+  /** Polls all groups until {@code findObstacle} names nothing to wait for. */
+  static OwnershipSurvey waitUntil(
+      AdminClient client, Function<OwnershipSurvey, Optional<String>> findObstacle, Poller poller) {
+    while (true) {
+      OwnershipSurvey survey = surveyGroups(client, client.getConfig().getLayout().getGroups());
+      Optional<String> obstacle = findObstacle.apply(survey);
+      if (obstacle.isEmpty()) {
+        return survey;
+      }
+      survey.checkLayoutIsCurrent(client);
+      poller.waitFor(obstacle.get());
+    }
+  }
+
+  public static OwnershipSurvey waitForAllGroups(AdminClient client, Poller poller) {
+    return waitUntil(client, OwnershipSurvey::describeMissingLeaders, poller);
+  }
+
+  Optional<String> describeMissingLeaders() {
+    List<GroupId> groups = views.keySet().stream().filter(group -> !hasLeader(group)).toList();
+    return groups.isEmpty()
+        ? Optional.empty()
+        : Optional.of("a leader in group " + StatusText.formatNames(groups));
+  }
+
+  /** Describes those of {@code slots} that no group owns. */
+  Optional<String> describeMissingOwners(SlotSet slots) {
+    SlotSet unowned =
+        slots.subtract(
+            new SlotSet(
+                getGroups().stream()
+                    .flatMap(group -> getOwnership(group).getOwnedSlots().ranges().stream())
+                    .toList()));
+    return unowned.isEmpty()
+        ? Optional.empty()
+        : Optional.of("a group that serves slots " + unowned);
+  }
+
+  /** Throws {@link ConfigException} if the cluster has a group that the client's files lack. */
+  public void checkLayoutIsCurrent(AdminClient client) {
+    int idLimit =
+        Parallel.map(getGroups(), group -> client.fetchSlotUsage(getLeader(group), false)).stream()
+            .flatMap(Optional::stream)
+            .mapToInt(SlotUsageReport::groupIdLimit)
+            .max()
+            .orElse(0);
+    if (idLimit > client.getConfig().getLayout().getGroupIdLimit()) {
+      throw new ConfigException(
+          "the cluster has a group %d, so %s is outdated; use the file that add-groups wrote"
+              .formatted(idLimit - 1, client.getConfig().getGroupChangesFile()));
+    }
+  }
+
+  /** Returns the groups that have a leader, in order. */
+  Set<GroupId> getGroups() {
+    return reports.keySet();
+  }
+
+  boolean hasLeader(GroupId group) {
+    return reports.containsKey(group);
+  }
+
+  Observation getLeader(GroupId group) {
+    return requireNonNull(views.get(group)).findLeader().orElseThrow().observation();
+  }
+
+  /** Returns the data members that have an address, whether or not they answered. */
+  List<Observation> getReplicas(GroupId group) {
+    return requireNonNull(views.get(group))
+        .findDataObservations(replica -> replica.address() != null);
+  }
+
+  SlotOwnership getOwnership(GroupId group) {
+    return requireNonNull(reports.get(group)).ownership();
+  }
+
+  long sumCopiedBytes() {
+    return reports.values().stream()
+        .flatMap(report -> report.progress().stream())
+        .mapToLong(SlotsReport.Progress::copiedBytes)
+        .sum();
+  }
+
+  private void checkFormat(GroupView view) {
+    GroupFormat format =
+        getLeader(view.group())
+            .findConfiguration()
+            .map(ProcessConfiguration::activeFormat)
+            .orElse(GroupFormat.INITIAL);
+    if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
+      throw new AdminException(
+          "group %s does not have format %s; upgrade every process and run finalize-upgrade first"
+              .formatted(view.group(), GroupFormat.SLOT_TAGS));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.rejoindb.cli;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.slots.GroupRemover;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb remove-group}. */
+@Command(
+    name = "remove-group",
+    description = "Take a group that owns no slot out of the configuration.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RemoveGroupCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  record Result(GroupId group, List<MemberName> processes) {}
+
+  @Option(names = "--group", required = true, paramLabel = "ID", description = "The group.")
+  GroupId group;
+
+  @Override
+  public Integer call() throws IOException {
+    AdminClient client = cluster.openClient();
+    ClusterOptions.checkGroups(client, List.of(group));
+    GroupRemover.removeGroup(client, group, report.createPoller(MoveOptions.LEADER_TIMEOUT));
+    List<MemberName> names =
+        new ArrayList<>(client.getConfig().getLayout().getProcesses(List.of(group)));
+    names.removeAll(client.getConfig().readCurrentLayout().getAllProcesses());
+    report.printReport(
+        new Result(group, names),
+        "Removed group %s. Copy %s to every machine, and stop %s."
+            .formatted(
+                group, client.getConfig().getGroupChangesFile(), StatusText.formatNames(names)));
+    return 0;
+  }
+}
