@@ -36,8 +36,8 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
 
   private static final long MAX_READ_PAUSE = 800 * MILLISECOND;
 
-  /** After this time, a server closes a connection whose client has not paused in a refusal. */
-  private static final long MAX_REFUSAL_MILLIS = 500;
+  /** A server ends a refusal after 50 checks, each 10 ms apart unless its clock jumps. */
+  private static final long MAX_REFUSAL_MILLIS = 450;
 
   private final Environment environment;
   private final SeededRandom random;
@@ -153,7 +153,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                if (!history.hasRefusalDelayedBy(MAX_REFUSAL_MILLIS)) {
+                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS)) {
                   host.checkClosedConnection();
                 }
                 close();

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.history;
 
+import org.jspecify.annotations.Nullable;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -22,7 +23,9 @@ public final class ConnectionHistory {
   private final List<Operation> operations = new ArrayList<>();
   private final List<Operation> watches = new ArrayList<>();
   private int repliedCount;
-  private long maxRefusalDelayMillis;
+
+  /** The first write without a result since the last one that was executed with one. */
+  private @Nullable Operation firstRefusedWrite;
 
   public ConnectionHistory(String name, EventLoop loop, boolean hasIndependentWrites) {
     this.name = name;
@@ -35,9 +38,12 @@ public final class ConnectionHistory {
     return operations.subList(repliedCount, operations.size());
   }
 
-  /** Returns whether a refusal that stops later writes has taken at least {@code delayMillis}. */
-  public boolean hasRefusalDelayedBy(long delayMillis) {
-    return !hasIndependentWrites && maxRefusalDelayMillis >= delayMillis;
+  /** Returns whether dependent writes have been refused for at least {@code durationMillis}. */
+  public boolean isRefusedFor(long durationMillis) {
+    return !hasIndependentWrites
+        && firstRefusedWrite != null
+        && ProcessClocks.getCorrectMillis(loop) - firstRefusedWrite.pipeline.sendTimeMillis
+            >= durationMillis;
   }
 
   List<Operation> addPipeline(List<Operation.Content> contents) {
@@ -68,8 +74,9 @@ public final class ConnectionHistory {
     Operation operation = operations.get(repliedCount++);
     operation.reply = reply;
     if (operation.content.isWrite() && !operation.hasResult()) {
-      long delayMillis = ProcessClocks.getCorrectMillis(loop) - operation.pipeline.sendTimeMillis;
-      maxRefusalDelayMillis = Math.max(maxRefusalDelayMillis, delayMillis);
+      firstRefusedWrite = firstRefusedWrite == null ? operation : firstRefusedWrite;
+    } else if (operation.content.isWrite() && !operation.executions.isEmpty()) {
+      firstRefusedWrite = null;
     }
     return operation;
   }
