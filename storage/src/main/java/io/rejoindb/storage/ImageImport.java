@@ -36,6 +36,7 @@ public final class ImageImport implements Closeable {
   private final CheckpointCopier checkpoint;
   private final Log log;
   private final long reserveBytes;
+  private final long setAsideBytes;
   private GroupFormat logFormat = GroupFormat.INITIAL;
 
   ImageImport(
@@ -44,6 +45,7 @@ public final class ImageImport implements Closeable {
       StateStore.Factory stores,
       StagedStoreVerifier verifier,
       StorageOptions options,
+      long setAsideBytes,
       long saltSeed,
       BiConsumer<LogSummary, GroupFormat> onStaged)
       throws IOException {
@@ -59,6 +61,7 @@ public final class ImageImport implements Closeable {
     this.checkpoint =
         new CheckpointCopier(source, disk, staging.getStorePath(), options.imageChunkBytes());
     this.reserveBytes = options.computeReserveBytes(manifest.sumFileBytes());
+    this.setAsideBytes = setAsideBytes;
     checkSpace(reserveBytes);
     this.log =
         Log.create(disk, staging.getLogPath(), options.log(), saltSeed, manifest.log().base());
@@ -93,9 +96,11 @@ public final class ImageImport implements Closeable {
       copied = copyNext();
     } while (copied);
     Disk disk = staging.disk();
+    AppliedState applied;
     LogSummary summary;
     try {
-      summary = DataDirectory.summarize(log, verifier.verifyStore());
+      applied = verifier.verifyStore();
+      summary = DataDirectory.summarize(log, applied);
     } catch (CorruptDataException corrupt) {
       disk.deleteRecursively(staging.path());
       source.verifyFiles();
@@ -105,7 +110,7 @@ public final class ImageImport implements Closeable {
     disk.syncDirectory(staging.path());
     disk.syncDirectory(Disk.ROOT);
     onStaged.accept(summary, logFormat.max(stores.readFormat(disk, staging.getStorePath())));
-    return new StagedImage(manifest.historyId(), summary);
+    return new StagedImage(manifest.historyId(), summary, applied.maxRecoveryTerm());
   }
 
   /** Closes the staged files, which a later import resumes from. It does not close the source. */
@@ -131,7 +136,8 @@ public final class ImageImport implements Closeable {
   }
 
   private void checkSpace(long minFreeBytes) throws DiskFullException {
-    if (staging.disk().getAvailableBytes() - checkpoint.sumMissingBytes() < minFreeBytes) {
+    if (staging.disk().getAvailableBytes() - checkpoint.sumMissingBytes()
+        < minFreeBytes + setAsideBytes) {
       throw new DiskFullException(staging.getStorePath());
     }
   }

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -150,7 +151,7 @@ public final class Volume implements ImageProvider, Closeable {
    */
   public void setEntriesAside(LogIndex firstIndex) throws IOException {
     Log log = data.log();
-    LogPosition last = log.getRange().getPosition(log.getRange().lastIndex());
+    LogPosition last = log.getRange().getLastPosition();
     String name =
         VolumeRoot.SET_ASIDE_PREFIX + "log-" + last.term() + "-" + firstIndex + "-" + last.index();
     disk.deleteRecursively(name);
@@ -263,6 +264,7 @@ public final class Volume implements ImageProvider, Closeable {
         stores,
         new StagedStoreVerifier(stores, disk, staging.getStorePath(), executor),
         options,
+        estimateSetAsideBytes(source.getManifest()),
         nextSaltSeed.incrementAndGet(),
         (summary, format) -> {
           stagedFormat = format;
@@ -284,7 +286,7 @@ public final class Volume implements ImageProvider, Closeable {
       return new FetchResult.NoSpace(
           manifest.historyId(),
           manifest.log().base(),
-          imageBytes + options.computeReserveBytes(imageBytes),
+          imageBytes + options.computeReserveBytes(imageBytes) + estimateSetAsideBytes(manifest),
           disk.getAvailableBytes(),
           data.store().getFileBytes()
               + data.log()
@@ -357,6 +359,26 @@ public final class Volume implements ImageProvider, Closeable {
       }
     } finally {
       dataLock.writeLock().unlock();
+    }
+  }
+
+  /**
+   * Returns the space to set the unapplied entries aside. None conflict with an image of their
+   * term.
+   */
+  private long estimateSetAsideBytes(ImageManifest image) throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      LongAdder byteCount = new LongAdder();
+      if (!data.log()
+          .getRange()
+          .getLastPosition()
+          .term()
+          .equals(image.log().getLastPosition().term())) {
+        LogIndex appliedIndex = data.store().getAppliedState().position().index();
+        data.log()
+            .scanEntries(appliedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
+      }
+      return byteCount.sum();
     }
   }
 

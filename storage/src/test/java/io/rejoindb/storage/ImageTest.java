@@ -61,6 +61,18 @@ class ImageTest {
     target.close();
   }
 
+  @Test
+  void requiredSpaceIncludesACopyOfTheUnappliedEntries() throws IOException {
+    try (ImageSource image = source.volume.exportImage(true)) {
+      long initialBytes = target.volume.abandonImport(image.getManifest()).requiredBytes();
+
+      target.volume.appendEntries(createEntries(1, 3, 32, 1000));
+
+      assertThat(target.volume.abandonImport(image.getManifest()).requiredBytes() - initialBytes)
+          .isBetween(30_000L, 40_000L);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void openingOnAFullDiskDeletesTheUnusedDataDirectory(boolean isInstalled) throws IOException {

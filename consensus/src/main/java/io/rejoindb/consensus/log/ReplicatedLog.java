@@ -166,8 +166,8 @@ public final class ReplicatedLog implements LogView {
 
   /** An election starts its term with a data entry, and a recovery with a membership. */
   private boolean isRecoveryMembership(LogEntry entry) {
-    return entry instanceof MembershipEntry
-        && entry.position().term().isAfter(getPosition(entry.index().previous()).term());
+    return entry instanceof MembershipEntry membership
+        && membership.isRecoveryAfter(getPosition(entry.index().previous()));
   }
 
   /**

@@ -20,4 +20,9 @@ public record MembershipEntry(LogPosition position, Membership membership) imple
     Seat seat = membership.findSeat(name);
     return seat == null || !seat.isListedIn(admission.openedGenerations());
   }
+
+  /** Returns whether a recovery wrote this successor of {@code previous}: it starts its term. */
+  public boolean isRecoveryAfter(LogPosition previous) {
+    return position.term().isAfter(previous.term());
+  }
 }

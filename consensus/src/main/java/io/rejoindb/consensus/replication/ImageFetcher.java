@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
@@ -127,7 +128,7 @@ public final class ImageFetcher {
     timers.requestTick();
     switch (result) {
       case StagedImage image when isInstallable(image, includeLog) ->
-          installImage(peer, image.log(), includeLog);
+          installImage(peer, image, includeLog);
       case FetchResult.NoSpace shortage -> onNoSpace(shortage);
       default -> {
         snapshotNeedsLog |= result instanceof StagedImage && !log.hasStore();
@@ -158,14 +159,15 @@ public final class ImageFetcher {
     }
   }
 
-  private void installImage(Peer peer, LogSummary summary, boolean includeLog) {
+  private void installImage(Peer peer, StagedImage image, boolean includeLog) {
+    LogSummary summary = image.log();
     failedSource = null;
     shortageCount = 0;
     snapshotNeedsLog = false;
     state.observeTerm(summary.lastPosition().term());
     state.becomeFollower("an image replaces the log");
     applier.restartAfter(summary.appliedIndex());
-    if (mayHaveUnseenEntries(summary)) {
+    if (mayHaveLaterRecovery(image) && mayHaveUnseenEntries(summary)) {
       log.setEntriesAside(
           log.getCommitIndex().next(),
           "cannot be compared with the snapshot, and a recovery may have gone without them");
@@ -180,9 +182,15 @@ public final class ImageFetcher {
                 "from " + peer + "; the log ends at " + summary.lastPosition()));
   }
 
+  private boolean mayHaveLaterRecovery(StagedImage image) {
+    Term committedTerm = log.getCommitPosition().term();
+    return image.maxRecoveryTerm().isAfter(committedTerm)
+        || image.log().termStarts().stream().anyMatch(start -> start.term().isAfter(committedTerm));
+  }
+
   /**
-   * A compacted recovery leaves no entry to conflict with. It shows only in having given a majority
-   * of the data seats new generations, which as many single restarts do too.
+   * A compacted recovery leaves no entry to conflict with. It gives a majority of the data seats
+   * new generations, which is the only evidence if the store's format lacks its term.
    */
   private boolean mayHaveUnseenEntries(LogSummary image) {
     MembershipEntry own = log.findLatestMembership();

@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.storage.AppliedState;
@@ -21,10 +22,22 @@ import org.rocksdb.RocksDBException;
 record AppliedStateRow(GroupFormat format, AppliedState state) {
   static final RowKey KEY = RowKey.of(RowFamily.APPLIED_STATE.allocateKey(0));
 
-  /** Returns the row after {@code entries}. */
+  /** Returns the row after {@code entries}. It depends on neither batch sizes nor restarts. */
   AppliedStateRow advance(List<LogEntry> entries) {
-    return new AppliedStateRow(
-        format.max(EntryPayload.readHighestFormat(entries)), state.advance(entries));
+    GroupFormat nextFormat = format;
+    AppliedState nextState = state;
+    for (LogEntry entry : entries) {
+      nextState = nextState.advance(List.of(entry));
+      if (!storesRecoveryTerm(nextFormat)) {
+        nextState = nextState.withMaxRecoveryTerm(entry.position().term());
+      }
+      nextFormat = nextFormat.max(EntryPayload.readHighestFormat(List.of(entry)));
+    }
+    return new AppliedStateRow(nextFormat, nextState);
+  }
+
+  private static boolean storesRecoveryTerm(GroupFormat format) {
+    return format.isAtLeast(GroupFormat.SLOT_TAGS);
   }
 
   RowChange createChange() {
@@ -35,6 +48,9 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
             (out, value) -> {
               out.writeByte(format.number());
               AppliedState.write(out, value);
+              if (storesRecoveryTerm(format)) {
+                ValueCodec.writeTerm(out, value.maxRecoveryTerm());
+              }
             }));
   }
 
@@ -50,8 +66,16 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
               .formatted(row[0], GroupFormat.LATEST.number()));
     }
     return new AppliedStateRow(
-        new GroupFormat(row[0]),
-        Decoder.decode(ByteBuffer.wrap(row).position(1), AppliedState::read));
+        new GroupFormat(row[0]), decodeState(ByteBuffer.wrap(row).position(1)));
+  }
+
+  private static AppliedState decodeState(ByteBuffer bytes) {
+    return Decoder.decode(
+        bytes,
+        in -> {
+          AppliedState state = AppliedState.read(in);
+          return bytes.hasRemaining() ? state.withMaxRecoveryTerm(ValueCodec.readTerm(in)) : state;
+        });
   }
 
   static GroupFormat decodeFormat(byte @Nullable [] row) {

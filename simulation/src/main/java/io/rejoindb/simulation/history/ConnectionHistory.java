@@ -1,11 +1,11 @@
 package io.rejoindb.simulation.history;
 
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of one connection, in the order of sending. */
 public final class ConnectionHistory {

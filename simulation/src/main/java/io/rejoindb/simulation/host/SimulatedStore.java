@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -34,6 +35,7 @@ final class SimulatedStore implements StateStore {
   private record Contents(AppliedState applied, Map<RowKey, byte[]> rows) {
     static void write(Encoder out, Contents contents) {
       AppliedState.write(out, contents.applied);
+      ValueCodec.writeTerm(out, contents.applied.maxRecoveryTerm());
       out.writeInt(contents.rows.size());
       contents.rows.forEach((key, value) -> {
         out.writeBytes(key.bytes());
@@ -42,7 +44,9 @@ final class SimulatedStore implements StateStore {
     }
 
     static Contents read(Decoder in) {
-      Contents contents = new Contents(AppliedState.read(in), new TreeMap<>());
+      Contents contents =
+          new Contents(
+              AppliedState.read(in).withMaxRecoveryTerm(ValueCodec.readTerm(in)), new TreeMap<>());
       for (int count = in.readInt(); count > 0; count--) {
         contents.rows.put(new RowKey(in.readBytes()), in.readBytes());
       }

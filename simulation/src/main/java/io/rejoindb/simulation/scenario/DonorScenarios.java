@@ -177,6 +177,28 @@ final class DonorScenarios {
         "A has installed a snapshot", script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED) > 0);
   }
 
+  /** A returns with an uncommitted entry after the others have restarted one at a time. */
+  static void returnToSnapshotAfterRollingRestart(Script script) {
+    script.partition("A");
+    script.submitWrites();
+    script.settle();
+    script.cutPower("A");
+    script.heal();
+    for (String name : List.of("B", "C", "D")) {
+      script.requireWrite();
+      script.cutPower(name);
+      script.restart(name);
+      script.requireEvent(ReplicaEvent.Kind.PROMOTED);
+      script.requireRole(name, Role.VOTER);
+    }
+    script.requireCompaction();
+    script.requireConvergence();
+    script.check(
+        "A has installed a snapshot, and set nothing aside",
+        script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED) > 0
+            && script.countEvents(ReplicaEvent.Kind.LOG_SET_ASIDE) == 0);
+  }
+
   private static long returnWithUnseenWrite(Script script, Runnable laterWrites) {
     // An election before the power cut would make the conflict an ordinary one.
     script.dropMessages((_, _, message) -> message instanceof Message.VoteRequest);

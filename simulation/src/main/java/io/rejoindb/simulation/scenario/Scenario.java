@@ -43,6 +43,8 @@ public enum Scenario {
   SWAP_COPIES_OF_RUNNING_MEMBERS(5, 0, DonorScenarios::swapCopiesOfRunningMembers),
   RETURN_WITH_UNSEEN_ENTRIES(5, 1, DonorScenarios::returnWithUnseenEntries),
   RETURN_WITH_UNSEEN_ENTRIES_TO_SNAPSHOT(5, 1, DonorScenarios::returnWithUnseenEntriesToSnapshot),
+  RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART(
+      5, 1, DonorScenarios::returnToSnapshotAfterRollingRestart),
   RESTORE_ALL_VOLUMES(5, 0, RecoveryScenarios::restoreAllVolumes),
   RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),

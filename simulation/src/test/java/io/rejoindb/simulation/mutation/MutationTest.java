@@ -62,6 +62,7 @@ class MutationTest {
     "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
+    "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
     "DECLARE_REFUSING_MEMBER_LOST, consensus.recovery.LossDeclarations, other.report().representsMember(), true",
     "DELAY_LEADER, consensus.leader.Leader, handover.getSelector().findHandoverReason(), null",

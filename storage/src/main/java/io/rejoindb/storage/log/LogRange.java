@@ -35,6 +35,10 @@ public record LogRange(LogPosition base, List<LogPosition> termStarts, LogIndex 
         && getPosition(position.index()).equals(position);
   }
 
+  public LogPosition getLastPosition() {
+    return getPosition(lastIndex);
+  }
+
   /** Returns the position at {@code index}, which is between the base and the last index. */
   public LogPosition getPosition(LogIndex index) {
     for (LogPosition start : termStarts.reversed()) {
