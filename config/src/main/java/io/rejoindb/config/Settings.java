@@ -32,7 +32,11 @@ public final class Settings {
   static final Setting<Integer> GROUP_COUNT =
       register(
           Setting.ofInteger(
-              "cluster.groups", null, 1, ClusterLayout.SLOT_COUNT, "Number of replica groups."));
+              "cluster.groups",
+              null,
+              1,
+              ClusterLayout.SLOT_COUNT,
+              "Number of replica groups at creation."));
   static final Setting<Integer> GROUP_SIZE =
       register(
           Setting.ofInteger(
