@@ -17,6 +17,7 @@ from collections import Counter
 from datetime import datetime, timezone
 from pathlib import Path
 
+OWN_LAUNCHER = Path(__file__).resolve().parent.parent / "rejoindb"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 TIMEOUT_SECONDS = 60
 GENERATOR_WARM_UP_SECONDS = 6
@@ -96,7 +97,7 @@ class Group:
 
     def start_load(self, duration_seconds, *arguments):
         return subprocess.Popen(
-            ["taskset", "--cpu-list", self.options.generator_cpus, self.options.launcher, "bench", "--json",
+            ["taskset", "--cpu-list", self.options.generator_cpus, OWN_LAUNCHER, "bench", "--json",
              "--config", self.config_path, "--directory", self.directory, "--workload=key-value",
              "--value-size=1KiB", f"--key-space=k{time.time_ns()}", f"--duration={duration_seconds}s", *arguments],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
@@ -194,7 +195,7 @@ def parse_options():
     all_cpus = ",".join(map(str, os.sched_getaffinity(0)))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("steps", nargs="+", choices=STEPS, metavar="STEP")
-    parser.add_argument("--launcher", default=Path(__file__).resolve().parent.parent / "rejoindb")
+    parser.add_argument("--launcher", default=OWN_LAUNCHER, help="of the members; the generator is this checkout's")
     parser.add_argument("--directory", default="/var/tmp", help="the parent of the temporary directory")
     parser.add_argument("--setting", action="append", default=[], metavar="TABLE.KEY=VALUE", help="for cluster.toml")
     parser.add_argument("--server-cpus", default=all_cpus)
