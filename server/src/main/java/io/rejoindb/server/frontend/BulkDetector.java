@@ -10,13 +10,15 @@ final class BulkDetector {
   private static final int MIN_BULK_BYTES = 64 << 10;
   private static final long BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private boolean isBulk;
+  /** Covers the handshakes of a new connection, and the arrival of its first pipeline. */
+private static final long INITIAL_BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+private boolean isBulk;
   private boolean isPassLarge;
-  private long lastLargePassNanos;
+  private long bulkEndNanos;
 
   BulkDetector(boolean isBulk, long nowNanos) {
-    this.isBulk = isBulk;
-    lastLargePassNanos = nowNanos;
+    this.isBulk = isBulk; bulkEndNanos = nowNanos + INITIAL_BULK_DURATION_NANOS;
   }
 
   boolean isBulk() {
@@ -33,8 +35,8 @@ final class BulkDetector {
     recordBytes(byteCount);
     if (isPassLarge) {
       isPassLarge = false;
-      lastLargePassNanos = nowNanos;
+      bulkEndNanos = nowNanos + BULK_DURATION_NANOS;
     }
-    isBulk &= nowNanos - lastLargePassNanos < BULK_DURATION_NANOS;
+    isBulk &= nowNanos - bulkEndNanos < 0;
   }
 }
