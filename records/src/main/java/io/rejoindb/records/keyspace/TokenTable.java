@@ -59,8 +59,9 @@ public final class TokenTable {
   /** The new results of a fork, by token. Null in any other table. */
   private @Nullable SequencedMap<RowKey, TokenResult> withheldResults;
 
-  TokenTable(
-      RowOverlay overlay,
+  private boolean skipsStoredRuns;
+
+TokenTable( RowOverlay overlay,
       KeyspaceMetadata metadata,
       TokenPolicy policy,
       Consumer<Runnable> undoLog) {
@@ -176,7 +177,10 @@ public final class TokenTable {
     withheldResults = new LinkedHashMap<>();
   }
 
-  boolean hasWithheldResults() {
+  /** Makes a dry run take sequenced tokens as new, which the writer nearly always knows without a read. */
+void skipStoredRuns() { skipsStoredRuns = true; }
+
+boolean hasWithheldResults() {
     return withheldResults != null && !withheldResults.isEmpty();
   }
 
@@ -259,8 +263,7 @@ public final class TokenTable {
     return lastStream;
   }
 
-  private TokenStream loadStream(UUID id) {
-    for (long generation : getLiveGenerations()) {
+  private TokenStream loadStream(UUID id) { for (long generation : skipsStoredRuns ? new long[0] : getLiveGenerations()) {
       try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();
