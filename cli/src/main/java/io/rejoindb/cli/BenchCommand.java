@@ -81,11 +81,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "After which a request counts as failed (default: 10s).")
   Duration timeout = Duration.ofSeconds(10);
 
-  @Option(
-      names = "--clients",
-      paramLabel = "N",
-      description = "Independent clients, each with its own connections (default: 1).")
-  int clientCount = 1;
+  @Mixin ClientCountOption clientCountOption;
 
   @Option(
       names = "--client-threads",
@@ -104,8 +100,8 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (clientCount < 1 || clientThreadCount < 1 || timeout.isZero()) {
-      throw new ConfigException("--clients, --client-threads and --timeout must be positive");
+    if (clientThreadCount < 1 || timeout.isZero()) {
+      throw new ConfigException("--client-threads and --timeout must be positive");
     }
     if (configFile == null) {
       ClusterLayout layout = layoutOptions.createLayout(groupCount);
@@ -184,7 +180,7 @@ final class BenchCommand implements Callable<Integer> {
   private SenderPool connectClients(ClusterConfig config) {
     var clients = new SenderPool();
     try {
-      for (int index = 0; index < clientCount; index++) {
+      for (int index = 0; index < clientCountOption.getClientCount(); index++) {
         RejoinClient client =
             ClusterClients.createBuilder(config, null)
                 .timeout(timeout)

@@ -4,6 +4,7 @@ import io.rejoindb.benchmarks.peer.EtcdClient;
 import io.rejoindb.benchmarks.peer.GroupClient;
 import io.rejoindb.benchmarks.peer.MongoGroupClient;
 import io.rejoindb.cli.BenchOptions;
+import io.rejoindb.cli.ClientCountOption;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -53,11 +54,7 @@ final class PeerLoadCommand implements Callable<Integer> {
 
   @Mixin SiteOptions site;
 
-  @Option(
-      names = "--clients",
-      paramLabel = "N",
-      description = "Independent clients, each with its own connections (default: 1).")
-  int clientCount = 1;
+  @Mixin ClientCountOption clientCountOption;
 
   @Option(
       names = "--attempt-timeout",
@@ -79,10 +76,8 @@ final class PeerLoadCommand implements Callable<Integer> {
   }
 
   private BenchResult runLoad(Benchmark benchmark) throws IOException, InterruptedException {
-    if ((peer != Peer.MONGODB && benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE)
-        || clientCount < 1) {
-      throw new BenchException(
-          "load needs a positive --clients, and except for MongoDB --workload key-value");
+    if (peer != Peer.MONGODB && benchmark.plan().load().workload() != WorkloadKind.KEY_VALUE) {
+      throw new BenchException("load " + peer + " needs --workload key-value");
     }
     return switch (peer) {
       case ETCD ->
@@ -104,7 +99,8 @@ final class PeerLoadCommand implements Callable<Integer> {
     GroupId seedGroup = groups.get(ThreadLocalRandom.current().nextInt(groups.size()));
     List<Address> seeds = site.listAddresses(seedGroup).stream().limit(SEED_COUNT).toList();
     try (var pool = new SenderPool()) {
-      addClients.accept(new StockClients(seeds, site.readPassword(), clientCount), pool);
+      addClients.accept(
+          new StockClients(seeds, site.readPassword(), clientCountOption.getClientCount()), pool);
       return benchmark.runSteady(pool, site.getLayout());
     }
   }
@@ -116,7 +112,7 @@ final class PeerLoadCommand implements Callable<Integer> {
     try {
       for (GroupId group : layout.getGroups()) {
         List<Address> addresses = site.listAddresses(group);
-        for (int index = 0; index < clientCount; index++) {
+        for (int index = 0; index < clientCountOption.getClientCount(); index++) {
           GroupClient client = connector.connectClient(addresses);
           pools.get(group.value()).addSender(client.getSender(), client::close);
         }
