@@ -11,14 +11,15 @@ final class BulkDetector {
   private static final long BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Covers the handshakes of a new connection, and the arrival of its first pipeline. */
-private static final long INITIAL_BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long INITIAL_BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private boolean isBulk;
+  private boolean isBulk;
   private boolean isPassLarge;
   private long bulkEndNanos;
 
   BulkDetector(boolean isBulk, long nowNanos) {
-    this.isBulk = isBulk; bulkEndNanos = nowNanos + INITIAL_BULK_DURATION_NANOS;
+    this.isBulk = isBulk;
+    bulkEndNanos = nowNanos + INITIAL_BULK_DURATION_NANOS;
   }
 
   boolean isBulk() {

@@ -19,6 +19,9 @@ final class RequestReader {
   /** Is reserved ahead of need, so that most small requests take no lock. */
   private static final int CREDIT_BYTES = 2 << 10;
 
+  /** A request of this size takes its credit also from a full pool, whose lock all loops share. */
+  private static final int MIN_LARGE_REQUEST_BYTES = 64 << 10;
+
   private final ClientState client;
   private final InputQueue input;
   private final Runnable onMemoryAvailable;
@@ -125,11 +128,12 @@ final class RequestReader {
   }
 
   private boolean tryReserve(long bytes) {
+    long requiredBytes = bytes < MIN_LARGE_REQUEST_BYTES ? bytes : bytes + CREDIT_BYTES;
     return bytes <= reservation.getBytes()
         || reservation.tryResize(bytes + CREDIT_BYTES)
         || (mayWaitForMemory
-            ? reservation.resizeOrWait(bytes, onMemoryAvailable)
-            : reservation.tryResize(bytes));
+            ? reservation.resizeOrWait(requiredBytes, onMemoryAvailable)
+            : reservation.tryResize(requiredBytes));
   }
 
   /** Returns the reservation of a new exchange, less what the transaction keeps of the command. */

@@ -45,13 +45,18 @@ class ConnectionLoopsTest {
     assertThat(detector.isBulk()).isFalse();
   }
 
-  @Test void newConnectionWithoutALargePassIsBulkForOneSecond() { BulkDetector detector = new BulkDetector(true, 0);
+  @Test
+  void newConnectionWithoutALargePassIsBulkForOneSecond() {
+    BulkDetector detector = new BulkDetector(true, 0);
 
-detector.finishPass(100, TimeUnit.MILLISECONDS.toNanos(999)); assertThat(detector.isBulk()).isTrue();
+    detector.finishPass(100, TimeUnit.MILLISECONDS.toNanos(999));
+    assertThat(detector.isBulk()).isTrue();
 
-detector.finishPass(100, TimeUnit.SECONDS.toNanos(1)); assertThat(detector.isBulk()).isFalse(); }
+    detector.finishPass(100, TimeUnit.SECONDS.toNanos(1));
+    assertThat(detector.isBulk()).isFalse();
+  }
 
-private void runLoad(int... requestCountPerSecond) {
+  private void runLoad(int... requestCountPerSecond) {
     for (int requestCount : requestCountPerSecond) {
       loops.recordWork(loops.chooseLoop(1), requestCount, System.nanoTime());
       channel.advanceTimeBy(1, TimeUnit.SECONDS);
