@@ -58,6 +58,19 @@ class ScanTest extends ServingFixture {
   }
 
   @Test
+  void randomKeyEndsItsScanAmongExpiredKeysOnceItHasALiveKey() {
+    MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+    group.executeRequest(
+        IntStream.range(0, 300).mapToObj("SET {t}%03d v PX 1"::formatted).toList());
+    group.call("MSET {t}100 v {t}z v");
+    group.advanceTime(1);
+
+    for (int count = 0; count < 30; count++) {
+      assertThat(format(group.executeRequest(List.of("RANDOMKEY")).getFirst())).isEqualTo("{t}100");
+    }
+  }
+
+  @Test
   void hscanReturnsEveryFieldOnceThroughFailovers() {
     List<String> fields = IntStream.range(0, 1000).mapToObj(index -> "f" + index).toList();
     callAll(fields.size(), index -> "HSET h " + fields.get(index) + " v");

@@ -83,11 +83,16 @@ final class ScanCommands {
     RowKey start = RowKeys.forRecord(random.nextInt(HashSlots.SLOT_COUNT), new byte[0]);
     RowRange all = RowFamily.RECORD.getRange();
     List<byte[]> sample = new ArrayList<>();
+    long visitedCount = 0;
     for (RowRange range : List.of(all.startAt(start), all.endBefore(start))) {
       try (RecordCursor records = keyspace.openCursor(range, ScanOrder.ASCENDING)) {
         for (StoredRecord record;
-            sample.size() < RANDOM_SAMPLE_SIZE && (record = records.readNextHeader()) != null; ) {
-          sample.add(record.getKey());
+            (sample.isEmpty() || visitedCount < RANDOM_SAMPLE_SIZE)
+                && (record = records.readNextStoredHeader()) != null;
+            visitedCount++) {
+          if (!records.isExpired(record)) {
+            sample.add(record.getKey());
+          }
         }
       }
     }
