@@ -57,7 +57,7 @@ public final class KeyspaceFork {
       // The snapshot may be older or newer than the writer was, and a new id must be unused in it.
       metadata.lastVersion = Math.max(metadata.lastVersion, baseVersion);
       metadata.clockMillis = Math.max(metadata.clockMillis, clockMillis);
-opened.getTokens().skipStoredRuns();
+      opened.getTokens().skipStoredRuns();
     } else {
       metadata.lastVersion = baseVersion;
     }

@@ -61,7 +61,8 @@ public final class TokenTable {
 
   private boolean skipsStoredRuns;
 
-TokenTable( RowOverlay overlay,
+  TokenTable(
+      RowOverlay overlay,
       KeyspaceMetadata metadata,
       TokenPolicy policy,
       Consumer<Runnable> undoLog) {
@@ -177,10 +178,15 @@ TokenTable( RowOverlay overlay,
     withheldResults = new LinkedHashMap<>();
   }
 
-  /** Makes a dry run take sequenced tokens as new, which the writer nearly always knows without a read. */
-void skipStoredRuns() { skipsStoredRuns = true; }
+  /**
+   * Makes a dry run take sequenced tokens as new, which the writer nearly always knows without a
+   * read.
+   */
+  void skipStoredRuns() {
+    skipsStoredRuns = true;
+  }
 
-boolean hasWithheldResults() {
+  boolean hasWithheldResults() {
     return withheldResults != null && !withheldResults.isEmpty();
   }
 
@@ -263,7 +269,8 @@ boolean hasWithheldResults() {
     return lastStream;
   }
 
-  private TokenStream loadStream(UUID id) { for (long generation : skipsStoredRuns ? new long[0] : getLiveGenerations()) {
+  private TokenStream loadStream(UUID id) {
+    for (long generation : skipsStoredRuns ? new long[0] : getLiveGenerations()) {
       try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();

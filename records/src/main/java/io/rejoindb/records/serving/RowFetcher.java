@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.store.CacheMissException;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowReader;
 import java.util.ArrayList;
@@ -150,10 +149,11 @@ final class RowFetcher {
   }
 
   private List<Consumer<RowReader>> createLookupTasks(List<Request> requests) {
+    RowReader cachedRows = context.store().getCachedRows();
     List<RowKey> keys = new ArrayList<>();
     for (Request request : requests.subList(1, requests.size())) {
       RowKey key = request.findFirstRecordKey();
-      if (key != null && !isCached(key)) {
+      if (key != null && !cachedRows.isInMemory(key)) {
         keys.add(key);
       }
     }
@@ -169,15 +169,6 @@ final class RowFetcher {
     return IntStream.iterate(0, start -> start < dryRuns.size(), start -> start + REQUESTS_PER_TASK)
         .mapToObj(start -> createReads(dryRuns, start))
         .toList();
-  }
-
-  private boolean isCached(RowKey key) {
-    try {
-      var _ = context.store().getCachedRows().getValue(key);
-      return true;
-    } catch (CacheMissException _) {
-      return false;
-    }
   }
 
   private Consumer<RowReader> createReads(List<Consumer<KeyspaceWriter>> dryRuns, int startIndex) {

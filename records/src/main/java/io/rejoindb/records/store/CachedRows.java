@@ -16,6 +16,11 @@ record CachedRows(RowCache cache, long sequence) implements RowReader {
   }
 
   @Override
+  public boolean isInMemory(RowKey key) {
+    return cache.containsKey(key);
+  }
+
+  @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
     KeyList list = KeyList.findForRange(range);
     VersionRing.Version keys = list == null ? null : cache.findVersion(list.cacheKey(), sequence);

@@ -8,6 +8,16 @@ public interface RowReader {
   /** Returns the value of a row, which the caller must not modify, or null if there is none. */
   byte @Nullable [] getValue(RowKey key);
 
+  /** Returns whether {@link #getValue} would probably throw no {@link CacheMissException}. */
+  default boolean isInMemory(RowKey key) {
+    try {
+      var _ = getValue(key);
+      return true;
+    } catch (CacheMissException _) {
+      return false;
+    }
+  }
+
   /** Starts a scan of a range within one family. No row may be written until it is closed. */
   RowCursor openCursor(RowRange range, ScanOrder order);
 

@@ -21,8 +21,8 @@ final class Payloads {
 
   private Payloads() {}
 
-/** Initializes this class. Filling the pool takes about 80 ms, which no request may wait for. */
-static void initializePool() {}
+  /** Initializes this class. Filling the pool takes about 80 ms, which no request may wait for. */
+  static void initializePool() {}
 
   static byte[] createValue(long writeId, long keyId, int length) {
     return ByteBuffer.allocate(length)

@@ -20,7 +20,7 @@ final class RequestFactory {
     this.sampler = sampler;
     this.sourceId = sourceId;
     isKeyWritten = new boolean[keyCount];
-Payloads.initializePool();
+    Payloads.initializePool();
   }
 
   Request drawRequest(double readShare) {
