@@ -1,4 +1,5 @@
 package io.rejoindb.testbed.load;
+import java.util.stream.IntStream;
 
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
@@ -164,8 +165,8 @@ public final class CheckedLoad implements AutoCloseable {
    */
   public void readBack(Duration retryTimeout) throws InterruptedException {
     stop();
-    BitSet keySet = options.readsAllKeys() ? listAllKeys() : requests.getWrittenKeys();
-    BitSet unreadKeys = sweepKeys(sampleKeys(keySet), requests::createReadBack, retryTimeout);
+    IntStream indexes = options.readsAllKeys() ? IntStream.range(0, keys.keyCount()) : requests.getWrittenKeys().stream();
+    BitSet unreadKeys = sweepKeys(sampleKeys(indexes.toArray()), requests::createReadBack, retryTimeout);
     long nowNanos = HistoryClock.getNanos();
     unreadKeys.stream()
         .forEach(index ->
@@ -201,24 +202,12 @@ public final class CheckedLoad implements AutoCloseable {
     }
   }
 
-  private BitSet sampleKeys(BitSet keySet) {
-    int[] indexes = keySet.stream().toArray();
-    int stride = Math.ceilDiv(indexes.length, options.maxReadBackCount());
-    var sample = new BitSet();
-    for (int rank = 0; rank < indexes.length; rank += stride) {
-      sample.set(indexes[rank]);
-    }
-    return sample;
-  }
-
-  private BitSet listAllKeys() {
-    var allKeys = new BitSet();
-    allKeys.set(0, keys.keyCount());
-    return allKeys;
-  }
+  private int[] sampleKeys(int[] indexes) {
+ int count = Math.min(indexes.length, options.maxReadBackCount());
+ return IntStream.range(0, count).map(rank -> indexes[(int) ((long) rank * indexes.length / count)]).toArray(); }
 
   private void preloadKeys() throws IOException, InterruptedException {
-    BitSet failedKeys = sweepKeys(listAllKeys(), requests::createWrite, PRELOAD_RETRY_TIMEOUT);
+    BitSet failedKeys = sweepKeys(keys.listInPreloadOrder(), requests::createWrite, PRELOAD_RETRY_TIMEOUT);
     if (!failedKeys.isEmpty()) {
       throw new IOException(
           "the preload could not write %d of %d keys"
@@ -226,13 +215,13 @@ public final class CheckedLoad implements AutoCloseable {
     }
   }
 
-  private BitSet sweepKeys(BitSet keySet, IntFunction<Request> factory, Duration retryTimeout)
+  private BitSet sweepKeys(int[] indexes, IntFunction<Request> factory, Duration retryTimeout)
       throws InterruptedException {
     int concurrency =
         options.valueSizes() instanceof ValueSizes.Fixed(long byteCount)
             ? Math.clamp(MAX_SWEEP_BYTES / byteCount, 1, MAX_SWEEP_CONCURRENCY)
             : MAX_SWEEP_CONCURRENCY;
-    return KeySweep.run(executor, concurrency, keySet, factory, retryTimeout);
+    return KeySweep.run(executor, concurrency, indexes, factory, retryTimeout);
   }
 
   private static KeySpace createKeySpace(LoadOptions options, ClusterLayout layout, int sourceId) {

@@ -1,4 +1,5 @@
 package io.rejoindb.testbed.load;
+import java.util.Arrays;
 
 import io.rejoindb.testbed.history.Outcome;
 import java.time.Duration;
@@ -6,9 +7,9 @@ import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one request for each key of a set, and repeats those that fail. */
+/** Sends one request for each key of a list, and repeats those that fail. */
 final class KeySweep {
-  private final BitSet unsentKeys;
+  private final int[] keys; private final BitSet unsentKeys = new BitSet();
   private final BitSet failedKeys = new BitSet();
   private final IntFunction<Request> requestFactory;
   private final long timeoutNanos;
@@ -17,8 +18,8 @@ final class KeySweep {
   /** The first failure since the last answer. The timeout runs from then. */
   private long firstFailureNanos = Long.MAX_VALUE;
 
-  private KeySweep(BitSet keys, IntFunction<Request> requestFactory, Duration timeout) {
-    unsentKeys = (BitSet) keys.clone();
+  private KeySweep(int[] keys, IntFunction<Request> requestFactory, Duration timeout) {
+    this.keys = keys; Arrays.stream(keys).forEach(unsentKeys::set);
     this.requestFactory = requestFactory;
     timeoutNanos = timeout.toNanos();
   }
@@ -30,8 +31,7 @@ final class KeySweep {
    */
   static BitSet run(
       RequestExecutor executor,
-      int concurrency,
-      BitSet keys,
+      int concurrency, int[] keys,
       IntFunction<Request> requestFactory,
       Duration retryTimeout)
       throws InterruptedException {
@@ -49,12 +49,7 @@ final class KeySweep {
   }
 
   private synchronized int takeNextKey() {
-    int keyIndex = isTimedOut() ? -1 : unsentKeys.nextSetBit(nextIndex);
-    if (keyIndex >= 0) {
-      unsentKeys.clear(keyIndex);
-      nextIndex = keyIndex + 1;
-    }
-    return keyIndex;
+    while (nextIndex < keys.length && !isTimedOut()) { int keyIndex = keys[nextIndex++]; if (unsentKeys.get(keyIndex)) { unsentKeys.clear(keyIndex); return keyIndex; } } return -1;
   }
 
   private synchronized void recordResult(Request request, Outcome outcome) {
