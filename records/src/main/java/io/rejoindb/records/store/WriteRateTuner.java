@@ -81,7 +81,7 @@ final class WriteRateTuner {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
               .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
-              .setMaxWriteBufferNumber(
+              .setArenaBlockSize(targetBytes / 8).setMaxWriteBufferNumber(
                   (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
               .setMaxBytesForLevelBase(
                   Math.max(MIN_BASE_LEVEL_BYTES, LEVEL0_FILE_COUNT * targetBytes))
