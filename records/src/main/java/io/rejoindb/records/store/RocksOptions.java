@@ -25,6 +25,9 @@ final class RocksOptions implements AutoCloseable {
   static final int MAX_MEMTABLE_COUNT = 4;
   static final int MIN_BACKGROUND_JOB_COUNT = 2;
 
+  /** Level 0 is compacted at this many files. A scan seeks in each of them. */
+  static final int LEVEL0_FILE_COUNT = 2;
+
   /** Indexes and filters may take this share: rows also have the row cache and the page cache. */
   private static final double INDEX_SHARE_OF_BLOCK_CACHE = 0.9;
 
@@ -49,6 +52,7 @@ final class RocksOptions implements AutoCloseable {
             // Partitioned and cached, so that neither memory nor the time to open grows with data.
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
+            .setIndexBlockRestartInterval(8)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinTopLevelIndexAndFilter(true)
@@ -131,6 +135,8 @@ final class RocksOptions implements AutoCloseable {
         .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
+        .setMaxBytesForLevelMultiplier(16)
+        .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(60)
         .setCompressionType(CompressionType.NO_COMPRESSION)

@@ -32,9 +32,8 @@ final class RowCache {
   private static final int STRIPE_COUNT = 1 << 14;
   private static final long INITIAL_CAPACITY_BYTES = 4 << 20;
 
-  
-/** With this share, at most two bytes are copied for each new one. */
- private static final int MAX_RELOCATED_BYTES = VersionRing.CHUNK_BYTES * 2 / 3;
+  /** With this share, at most two bytes are copied for each new one. */
+  private static final int MAX_RELOCATED_BYTES = VersionRing.CHUNK_BYTES * 2 / 3;
 
   /** The assumed size of a key list with its rows. */
   private static final int TYPICAL_LIST_BYTES = 16 << 10;
@@ -256,15 +255,24 @@ final class RowCache {
   }
 
   /**
-   * Copies the rows of the oldest chunk that have been looked up to the newest. If most of its versions have been replaced, it copies the other rows too: updates would otherwise evict them from a cache that has room for all.
+   * Copies the rows of the oldest chunk that have been looked up to the newest. If most of its
+   * versions have been replaced, it copies the other rows too: updates would otherwise evict them
+   * from a cache that has room for all.
    */
   private void relocateOldestRows(VersionIndex index) {
     List<StoredVersion> rows = ring.listOldestVersions();
     rows.removeIf(version -> !index.containsPosition(version.keyHash(), version.position()));
     long rowBytes = rows.stream().mapToLong(StoredVersion::sizeBytes).sum();
-    if (rowBytes > MAX_RELOCATED_BYTES / 2) { rows.removeIf(row -> !index.isReferenced(row.keyHash(), row.position())); }
- long remainingBytes = Math.min(MAX_RELOCATED_BYTES, ring.getFreeChunkBytes());
- for (StoredVersion row : rows) { if (row.sizeBytes() <= remainingBytes) { remainingBytes -= row.sizeBytes(); index.replacePosition(row.keyHash(), row.position(), ring.appendCopy(row)); } }
+    if (rowBytes > MAX_RELOCATED_BYTES / 2) {
+      rows.removeIf(row -> !index.isReferenced(row.keyHash(), row.position()));
+    }
+    long remainingBytes = Math.min(MAX_RELOCATED_BYTES, ring.getFreeChunkBytes());
+    for (StoredVersion row : rows) {
+      if (row.sizeBytes() <= remainingBytes) {
+        remainingBytes -= row.sizeBytes();
+        index.replacePosition(row.keyHash(), row.position(), ring.appendCopy(row));
+      }
+    }
   }
 
   /** Once the cache is full, admits a key only at its second miss in about {@code windowSize}. */

@@ -4,8 +4,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Finds the newest version of a key in a {@link VersionRing}. It is a set-associative table whose
- * cells hold a position, a reference bit and 7 bits of the key's hash; a full set drops its oldest key. One thread
- * at a time writes, and readers take no lock.
+ * cells hold a position, a reference bit and 7 bits of the key's hash; a full set drops its oldest
+ * key. One thread at a time writes, and readers take no lock.
  */
 final class VersionIndex {
 
@@ -13,8 +13,8 @@ final class VersionIndex {
   private static final int RING_BYTES_PER_CELL = 256;
   private static final int TAG_MASK = 0x7f;
 
- /** Set by a lookup, and cleared when the key gets a new position. */
- private static final int REFERENCE_BIT = 0x80;
+  /** Set by a lookup, and cleared when the key gets a new position. */
+  private static final int REFERENCE_BIT = 0x80;
 
   private final VersionRing ring;
   private final AtomicLongArray cells;
@@ -46,22 +46,36 @@ final class VersionIndex {
     for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
       long content = cells.getAcquire(cell);
       long position = content >>> Byte.SIZE;
-      if ((content & TAG_MASK) == getTag(hash) && ring.hasKey(position, key.bytes())) { if ((content & REFERENCE_BIT) == 0) { cells.compareAndSet(cell, content, content | REFERENCE_BIT); } return position;
+      if ((content & TAG_MASK) == getTag(hash) && ring.hasKey(position, key.bytes())) {
+        if ((content & REFERENCE_BIT) == 0) {
+          cells.compareAndSet(cell, content, content | REFERENCE_BIT);
+        }
+        return position;
       }
     }
     return 0;
   }
 
   /** Returns whether {@code position} is the newest version of its key, which has {@code hash}. */
-  boolean containsPosition(int hash, long position) { return findContent(hash, position) != 0; }
+  boolean containsPosition(int hash, long position) {
+    return findContent(hash, position) != 0;
+  }
 
- /** Returns whether {@code position} is the newest version of its key, and has been looked up. */
- boolean isReferenced(int hash, long position) { return (findContent(hash, position) & REFERENCE_BIT) != 0; }
+  /** Returns whether {@code position} is the newest version of its key, and has been looked up. */
+  boolean isReferenced(int hash, long position) {
+    return (findContent(hash, position) & REFERENCE_BIT) != 0;
+  }
 
- private long findContent(int hash, long position) {
-   int firstCell = getFirstCell(hash);
-   for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) { long content = cells.getOpaque(cell); if (content >>> Byte.SIZE == position) { return content; } }
-   return 0; }
+  private long findContent(int hash, long position) {
+    int firstCell = getFirstCell(hash);
+    for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
+      long content = cells.getOpaque(cell);
+      if (content >>> Byte.SIZE == position) {
+        return content;
+      }
+    }
+    return 0;
+  }
 
   /** Replaces {@code oldPosition}, or if that is 0 the oldest position of the set. */
   void replacePosition(int hash, long oldPosition, long newPosition) {

@@ -11,7 +11,7 @@ import org.rocksdb.RocksDBException;
  * and flushes large files while it is hot. Confined to the apply thread.
  */
 final class WriteRateTuner {
-  private static final int MEMTABLE_SECONDS = 4;
+  private static final int MEMTABLE_SECONDS = 8;
 
   /** One takes writes, one is being flushed, and one absorbs a slow flush. */
   private static final int MIN_MEMTABLE_COUNT = 3;
@@ -22,13 +22,13 @@ final class WriteRateTuner {
   static final long MAX_TOTAL_MEMTABLE_BYTES = MIN_MEMTABLE_COUNT * (256L << 20);
 
   /** From this memtable size on, one compaction at a time does not keep up in a large store. */
-  private static final long HOT_MEMTABLE_BYTES = 32 << 20;
+  private static final long HOT_MEMTABLE_BYTES = 64 << 20;
 
   private static final int MAX_BACKGROUND_JOB_COUNT = 4;
   private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
 
-  /** RocksDB's default for the number of files at which level 0 is compacted. */
-  private static final int LEVEL0_FILE_COUNT = 4;
+  /** A larger base level saves a whole level, in which every scan would seek. */
+  private static final int MEMTABLES_PER_BASE_LEVEL = 16;
 
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -77,14 +77,19 @@ final class WriteRateTuner {
   private void resizeMemtable(long targetBytes) {
     boolean isHot = targetBytes >= HOT_MEMTABLE_BYTES;
     int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
+    // Once the memtable cannot grow, more files in level 0 keep the compactions few.
+    boolean isLargest = targetBytes == totalMemtableBytes / MIN_MEMTABLE_COUNT;
+    int level0FileCount = (isLargest ? 2 : 1) * RocksOptions.LEVEL0_FILE_COUNT;
     try {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
               .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
-              .setArenaBlockSize(targetBytes / 8).setMaxWriteBufferNumber(
+              .setArenaBlockSize(targetBytes / 8)
+              .setMaxWriteBufferNumber(
                   (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
               .setMaxBytesForLevelBase(
-                  Math.max(MIN_BASE_LEVEL_BYTES, LEVEL0_FILE_COUNT * targetBytes))
+                  Math.max(MIN_BASE_LEVEL_BYTES, MEMTABLES_PER_BASE_LEVEL * targetBytes))
+              .setLevel0FileNumCompactionTrigger(level0FileCount)
               .build());
       database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
       memtableBytes = targetBytes;

@@ -39,6 +39,8 @@ class FlushRequestTest extends RocksStoreFixture {
   @Test
   void aRequestDuringAWriteStopIsNotAFailure() throws Exception {
     database.continueBackgroundWork();
+    database.setOptions(
+        MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(4).build());
     try (FlushOptions flush = new FlushOptions()) {
       for (int index = 1; index <= 2; index++) {
         applyEntry(index);

@@ -120,16 +120,21 @@ class RowCacheTest {
     return keys.stream().filter(target::containsKey).count();
   }
 
-  @Test void rowThatIsReadOutlastsRowsThatAreNot() {
-  cache.offerValue(KEY, OLD_VALUE, 1, false);
+  @Test
+  void rowThatIsReadOutlastsRowsThatAreNot() {
+    cache.offerValue(KEY, OLD_VALUE, 1, false);
 
-  for (int id = 0; id < 10_000; id++) {
-    cache.offerValue(createKey(id), new byte[1024], 1, true);
-    assertThat(cache.findVersion(KEY, 1)).extracting(VersionRing.Version::value).isEqualTo(OLD_VALUE);
+    for (int id = 0; id < 10_000; id++) {
+      cache.offerValue(createKey(id), new byte[1024], 1, true);
+      assertThat(cache.findVersion(KEY, 1))
+          .extracting(VersionRing.Version::value)
+          .isEqualTo(OLD_VALUE);
+    }
+    assertThat(cache.containsKey(createKey(0))).isFalse();
   }
-  assertThat(cache.containsKey(createKey(0))).isFalse(); }
 
- @Test void updatesOfOneRowDoNotEvictOthers() {
+  @Test
+  void updatesOfOneRowDoNotEvictOthers() {
     RowKey absentKey = createKey(1);
     cache.offerValue(createKey(0), createValue(0), 1, false);
     cache.offerValue(absentKey, null, 1, false);

@@ -1,5 +1,4 @@
 package io.rejoindb.testbed.load;
-import java.util.stream.IntStream;
 
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
@@ -21,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,8 +165,12 @@ public final class CheckedLoad implements AutoCloseable {
    */
   public void readBack(Duration retryTimeout) throws InterruptedException {
     stop();
-    IntStream indexes = options.readsAllKeys() ? IntStream.range(0, keys.keyCount()) : requests.getWrittenKeys().stream();
-    BitSet unreadKeys = sweepKeys(sampleKeys(indexes.toArray()), requests::createReadBack, retryTimeout);
+    IntStream indexes =
+        options.readsAllKeys()
+            ? IntStream.range(0, keys.keyCount())
+            : requests.getWrittenKeys().stream();
+    BitSet unreadKeys =
+        sweepKeys(sampleKeys(indexes.toArray()), requests::createReadBack, retryTimeout);
     long nowNanos = HistoryClock.getNanos();
     unreadKeys.stream()
         .forEach(index ->
@@ -203,11 +207,15 @@ public final class CheckedLoad implements AutoCloseable {
   }
 
   private int[] sampleKeys(int[] indexes) {
- int count = Math.min(indexes.length, options.maxReadBackCount());
- return IntStream.range(0, count).map(rank -> indexes[(int) ((long) rank * indexes.length / count)]).toArray(); }
+    int count = Math.min(indexes.length, options.maxReadBackCount());
+    return IntStream.range(0, count)
+        .map(rank -> indexes[(int) ((long) rank * indexes.length / count)])
+        .toArray();
+  }
 
   private void preloadKeys() throws IOException, InterruptedException {
-    BitSet failedKeys = sweepKeys(keys.listInPreloadOrder(), requests::createWrite, PRELOAD_RETRY_TIMEOUT);
+    BitSet failedKeys =
+        sweepKeys(keys.listInPreloadOrder(), requests::createWrite, PRELOAD_RETRY_TIMEOUT);
     if (!failedKeys.isEmpty()) {
       throw new IOException(
           "the preload could not write %d of %d keys"

@@ -66,15 +66,21 @@ final class KeySpace {
   }
 
   /**
- * Returns all indexes. A single group gets most keys by slot, which needs almost no compaction. The last eighth is scattered, and so fills the store's upper levels as steady traffic does.
- */
- int[] listInPreloadOrder() {
-   int scatteredCount = layout.initialGroupCount() == 1 ? keyCount / 8 : keyCount;
-   IntStream sortedIndexes = IntStream.range(scatteredCount, keyCount).mapToLong(index -> (long) HashSlots.computeSlot(createKey(index)) << Integer.SIZE | index).sorted().mapToInt(slotAndIndex -> (int) slotAndIndex);
-   return IntStream.concat(sortedIndexes, IntStream.range(0, scatteredCount)).toArray();
- }
+   * Returns all indexes. A single group gets most keys by slot, which needs almost no compaction.
+   * The last eighth is scattered, and so fills the store's upper levels as steady traffic does.
+   */
+  int[] listInPreloadOrder() {
+    int scatteredCount = layout.initialGroupCount() == 1 ? keyCount / 8 : keyCount;
+    IntStream sortedIndexes =
+        IntStream.range(scatteredCount, keyCount)
+            .mapToLong(
+                index -> (long) HashSlots.computeSlot(createKey(index)) << Integer.SIZE | index)
+            .sorted()
+            .mapToInt(slotAndIndex -> (int) slotAndIndex);
+    return IntStream.concat(sortedIndexes, IntStream.range(0, scatteredCount)).toArray();
+  }
 
- private int getTagNumber(int index) {
+  private int getTagNumber(int index) {
     return tagNumbers == null ? index : tagNumbers[index];
   }
 

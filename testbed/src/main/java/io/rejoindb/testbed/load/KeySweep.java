@@ -1,15 +1,16 @@
 package io.rejoindb.testbed.load;
-import java.util.Arrays;
 
 import io.rejoindb.testbed.history.Outcome;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one request for each key of a list, and repeats those that fail. */
 final class KeySweep {
-  private final int[] keys; private final BitSet unsentKeys = new BitSet();
+  private final int[] keys;
+  private final BitSet unsentKeys = new BitSet();
   private final BitSet failedKeys = new BitSet();
   private final IntFunction<Request> requestFactory;
   private final long timeoutNanos;
@@ -19,7 +20,8 @@ final class KeySweep {
   private long firstFailureNanos = Long.MAX_VALUE;
 
   private KeySweep(int[] keys, IntFunction<Request> requestFactory, Duration timeout) {
-    this.keys = keys; Arrays.stream(keys).forEach(unsentKeys::set);
+    this.keys = keys;
+    Arrays.stream(keys).forEach(unsentKeys::set);
     this.requestFactory = requestFactory;
     timeoutNanos = timeout.toNanos();
   }
@@ -31,7 +33,8 @@ final class KeySweep {
    */
   static BitSet run(
       RequestExecutor executor,
-      int concurrency, int[] keys,
+      int concurrency,
+      int[] keys,
       IntFunction<Request> requestFactory,
       Duration retryTimeout)
       throws InterruptedException {
@@ -49,7 +52,14 @@ final class KeySweep {
   }
 
   private synchronized int takeNextKey() {
-    while (nextIndex < keys.length && !isTimedOut()) { int keyIndex = keys[nextIndex++]; if (unsentKeys.get(keyIndex)) { unsentKeys.clear(keyIndex); return keyIndex; } } return -1;
+    while (nextIndex < keys.length && !isTimedOut()) {
+      int keyIndex = keys[nextIndex++];
+      if (unsentKeys.get(keyIndex)) {
+        unsentKeys.clear(keyIndex);
+        return keyIndex;
+      }
+    }
+    return -1;
   }
 
   private synchronized void recordResult(Request request, Outcome outcome) {
