@@ -65,6 +65,7 @@ public final class RootCommand {
           DeclareLostCommand.class,
           ForceRecoverCommand.class,
           VerifyCommand.class,
+          ChangesCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           InspectCommand.class,

@@ -22,6 +22,10 @@ final class Call<T> implements Request {
   final int slot;
   final long deadlineNanos;
   final long startNanos = System.nanoTime();
+
+  /** Is set before the submission of a call that must reach this group, whoever owns its slot. */
+  @Nullable Integer groupId;
+
   private final Callback<? super T> callback;
 
   /** Null until the call is admitted. */

@@ -5,8 +5,10 @@ import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +32,9 @@ public final class RejoinClient implements AutoCloseable {
    * copying a large value takes milliseconds, for which its thread serves no other call.
    */
   private final List<Dispatcher> dispatchers;
+
+  /** A feed has its own connections, on which its requests may block. */
+  private final Set<Dispatcher> feedDispatchers = ConcurrentHashMap.newKeySet();
 
   RejoinClient(ClientSettings settings, ClusterIdentity identity, int ioThreadCount) {
     this.settings = settings;
@@ -85,7 +90,7 @@ public final class RejoinClient implements AutoCloseable {
     }
   }
 
-  private static <T> T waitForResult(CompletableFuture<T> future) {
+  static <T> T waitForResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {
@@ -144,6 +149,29 @@ public final class RejoinClient implements AutoCloseable {
         .flatMap(page -> page.orElseThrow().records().stream());
   }
 
+  /** Opens a change feed. It throws a {@link NotAppliedException} unless every group answers. */
+  public ChangeFeed openFeed(ChangeFeed.Start start) throws InterruptedException {
+    checkNotOnIoThread("openFeed");
+    return createFeed(new FeedStarter(this::submit, start).findPosition(settings.timeout()));
+  }
+
+  /**
+   * Opens a change feed at a result of {@link ChangeFeed#getCursor}.
+   *
+   * @throws IllegalArgumentException if {@code cursor} is damaged
+   */
+  public ChangeFeed resumeFeed(String cursor) {
+    return createFeed(FeedPosition.parse(cursor.strip()));
+  }
+
+  private ChangeFeed createFeed(FeedPosition position) {
+    Dispatcher dispatcher =
+        createDispatcher(ioThreadCount + feedDispatchers.size() % ioThreadCount, new LongAdder());
+    feedDispatchers.add(dispatcher);
+    return new ChangeFeed(
+        dispatcher, () -> feedDispatchers.remove(dispatcher), settings.timeout(), position);
+  }
+
   /** Returns the pinned cluster id, which is empty until it is configured or first learned. */
   public Optional<String> getClusterId() {
     return identity.getClusterId();
@@ -159,6 +187,7 @@ public final class RejoinClient implements AutoCloseable {
   public void close() {
     checkNotOnIoThread("close");
     dispatchers.forEach(Dispatcher::close);
+    feedDispatchers.forEach(Dispatcher::close);
     resources.close();
   }
 

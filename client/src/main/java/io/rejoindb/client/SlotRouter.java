@@ -35,7 +35,8 @@ final class SlotRouter {
   }
 
   void route(Call<?> call) {
-    routersBySlot[call.slot].route(call);
+    GroupRouter named = call.groupId == null ? null : routersByGroup.get(call.groupId);
+    (named != null ? named : routersBySlot[call.slot]).route(call);
   }
 
   void requestTopology() {

@@ -168,6 +168,13 @@ public final class Settings {
   /** Settings of 0.1.0 that a file may still have. They have no effect. */
   static final List<String> REMOVED_KEYS = List.of("records.block_cache_size");
 
+  public static final Setting<Long> LOG_RETENTION =
+      register(
+          Setting.ofByteCount(
+              "records.log_retention",
+              "32MiB",
+              "The least log that each replica keeps, and so how far a change feed may lag."));
+
   private Settings() {}
 
   public static List<Setting<?>> getAll() {

@@ -10,7 +10,7 @@ import java.util.UUID;
 public final class Main {
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 1) {
       System.err.println("Expected one argument, the HOST:PORT of a replica.");
       System.exit(2);
@@ -19,6 +19,7 @@ public final class Main {
     try (RejoinClient client = RejoinClient.builder().seeds(arguments[0]).build()) {
       processOrder(new OrderService(client), id);
       processShipment(new ShipmentService(client), id);
+      indexOrders(client, id);
     }
   }
 
@@ -46,6 +47,17 @@ public final class Main {
       shipments.addEvent(id, start.plusSeconds(depot), "depot " + depot);
     }
     System.out.println("last ten events: " + String.join(", ", shipments.listLatestEvents(id, 10)));
+  }
+
+  private static void indexOrders(RejoinClient client, String customer)
+      throws InterruptedException {
+    OrderService orders = new OrderService(client);
+    orders.createOrder(customer + "-1", customer, List.of());
+    try (CustomerIndex index = new CustomerIndex(client)) {
+      System.out.println("indexed orders: " + index.listOrders(customer).size());
+      orders.createOrder(customer + "-2", customer, List.of());
+      System.out.println("indexed orders: " + index.listOrders(customer).size());
+    }
   }
 
   private static void printBooking(String label, OptionalLong remaining) {

@@ -20,6 +20,7 @@ final class WorkerThreads implements Workers {
               Pool.SHORT_READS, createPool("read-worker", 2 * THREAD_COUNT),
               Pool.LONG_READS, createPool("long-read", THREAD_COUNT / 2),
               Pool.LONG_WRITES, createPool("long-write", THREAD_COUNT),
+              Pool.CHANGE_FEED, createPool("change-feed", 2),
               Pool.REPLY_SLICES, createPool("reply-worker", THREAD_COUNT)));
 
   @Override

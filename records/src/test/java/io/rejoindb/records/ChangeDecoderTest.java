@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.ChunkedValue;
-import io.rejoindb.records.keyspace.CommittedTransaction;
-import io.rejoindb.records.keyspace.KeyChange;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.store.EntryPayload;
-import io.rejoindb.records.store.RowReader;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.CommittedTransaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -108,7 +108,8 @@ class ChangeDecoderTest {
         List<DataEntry> log = follower.catchUpWith(leader).getLog();
         while (decodedCount < log.size()) {
           decoder
-              .decodeEntry(log.get(decodedCount++).payload())
+              .decodeEntry(log.get(decodedCount++))
+              .transactions()
               .forEach(replayed::applyTransaction);
         }
         assertThat(replayed).isEqualTo(follower.readSnapshot(LogicalState::readFrom));
@@ -158,47 +159,46 @@ class ChangeDecoderTest {
   }
 
   @Test
-  void startDuringStagingNeedsASnapshot() throws IOException {
-    List<RowReader> snapshots = new ArrayList<>();
-    group.executeRequest(
-        List.of("SET a " + LARGE_VALUE),
-        () -> {
-          group.commitEntry();
-          snapshots.add(group.openSnapshot());
-        });
-    byte[] payload = group.commitEntry();
+  void stagedValueNeedsItsEarlierEntries() throws IOException {
+    group.executeRequest(List.of("SET a " + LARGE_VALUE), group::commitEntry);
+    group.commitEntry();
+    DataEntry last = group.log.removeLast();
+    assertThatThrownBy(() -> new ChangeDecoder().decodeEntry(last))
+        .isInstanceOf(ChangeDecoder.MissingChunkException.class);
 
-    assertThatThrownBy(() -> new ChangeDecoder().decodeEntry(payload))
-        .hasMessageContaining("staged before");
-    ChangeDecoder resumed = new ChangeDecoder(snapshots.getLast());
-    assertThat(resumed.hasStagedValues()).isTrue();
-    resumed.decodeEntry(payload).forEach(replayed::applyTransaction);
+    for (DataEntry entry : group.log) {
+      decoder.skipEntry(entry);
+    }
+    decoder.decodeEntry(last).transactions().forEach(replayed::applyTransaction);
     assertThat(replayed).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
-    assertThat(resumed.hasStagedValues()).isFalse();
+    assertThat(decoder.getHeldBytes()).isZero();
   }
 
   @Test
   void entryOfAnEarlierFormatIsRefusedAndADigestMarkerHasNoChange() throws IOException {
-    byte[] payload = new MemoryGroup(GroupFormat.CHUNKS).commitEntry();
-    assertThatThrownBy(() -> decoder.decodeEntry(payload)).hasMessageContaining("format version 2");
-    assertThat(decoder.decodeEntry(EntryPayload.encodeDigestMarker())).isEmpty();
+    DataEntry entry =
+        new DataEntry(LogPosition.ZERO, new MemoryGroup(GroupFormat.CHUNKS).commitEntry());
+    assertThatThrownBy(() -> decoder.decodeEntry(entry)).hasMessageContaining("format version 2");
+    DataEntry marker = new DataEntry(LogPosition.ZERO, EntryPayload.encodeDigestMarker());
+    assertThat(decoder.decodeEntry(marker).transactions()).isEmpty();
   }
 
   private List<CommittedTransaction> decodeNewEntries() throws IOException {
     List<CommittedTransaction> transactions = new ArrayList<>();
     for (DataEntry entry : group.log) {
-      transactions.addAll(decoder.decodeEntry(entry.payload()));
+      transactions.addAll(decoder.decodeEntry(entry).transactions());
     }
     group.log.clear();
     return transactions;
   }
 
-  private static String describeKind(KeyChange change) {
+  private static String describeKind(Change change) {
     return switch (change) {
-      case KeyChange.Flush _ -> "flush";
-      case KeyChange.Deletion deletion -> deletion.isExpiry() ? "expire" : "delete";
-      case KeyChange.StringWrite write -> "string" + describeBase(write.key(), write.baseKey());
-      case KeyChange.HashWrite write -> "hash" + describeBase(write.key(), write.baseKey());
+      case Change.Release _, Change.Acquire _ -> throw new AssertionError(change);
+      case Change.Flush _ -> "flush";
+      case Change.Deletion deletion -> deletion.isExpiry() ? "expire" : "delete";
+      case Change.StringWrite write -> "string" + describeBase(write.key(), write.baseKey());
+      case Change.HashWrite write -> "hash" + describeBase(write.key(), write.baseKey());
     };
   }
 

@@ -64,7 +64,7 @@ class FormatMigrationTest {
     assertMigrated();
     ChangeDecoder decoder = new ChangeDecoder();
     for (DataEntry entry : group.log) {
-      decoder.decodeEntry(entry.payload()).forEach(replayed::applyTransaction);
+      decoder.decodeEntry(entry).transactions().forEach(replayed::applyTransaction);
     }
     assertThat(replayed).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
   }

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.keyspace.ChunkedValue;
-import io.rejoindb.records.keyspace.CommittedTransaction;
-import io.rejoindb.records.keyspace.HashField;
-import io.rejoindb.records.keyspace.KeyChange;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.StoredRecord;
@@ -15,6 +12,9 @@ import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.CommittedTransaction;
+import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,11 +77,12 @@ record LogicalState(Map<String, KeyState> keys) {
   /** Applies {@code transaction}, and checks the version and the cause of each change. */
   void applyTransaction(CommittedTransaction transaction) {
     LogicalState before = new LogicalState(Map.copyOf(keys));
-    for (KeyChange change : transaction.changes()) {
+    for (Change change : transaction.changes()) {
       switch (change) {
-        case KeyChange.Flush _ -> keys.clear();
-        case KeyChange.Deletion deletion -> applyDeletion(deletion, transaction.timeMillis());
-        case KeyChange.StringWrite write -> {
+        case Change.Release _, Change.Acquire _ -> throw new AssertionError(change);
+        case Change.Flush _ -> keys.clear();
+        case Change.Deletion deletion -> applyDeletion(deletion, transaction.timeMillis());
+        case Change.StringWrite write -> {
           byte[] value =
               Arrays.copyOf(
                   before.getBase(write.baseKey()).text.getBytes(ISO_8859_1), write.length());
@@ -92,7 +93,7 @@ record LogicalState(Map<String, KeyState> keys) {
               write.key(),
               new KeyState(write.version(), write.expiryTime(), toText(value), Map.of()));
         }
-        case KeyChange.HashWrite write -> {
+        case Change.HashWrite write -> {
           Map<String, String> fields = new HashMap<>(before.getBase(write.baseKey()).fields);
           putFields(fields, write.fields());
           write.removedNames().forEach(name -> fields.remove(toText(name)));
@@ -102,7 +103,7 @@ record LogicalState(Map<String, KeyState> keys) {
     }
   }
 
-  private void applyDeletion(KeyChange.Deletion deletion, long timeMillis) {
+  private void applyDeletion(Change.Deletion deletion, long timeMillis) {
     KeyState removed =
         Objects.requireNonNullElse(keys.remove(toText(deletion.key())), KeyState.EMPTY);
     assertThat(deletion.version()).isGreaterThanOrEqualTo(removed.version);

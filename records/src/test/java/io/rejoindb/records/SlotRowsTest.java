@@ -45,7 +45,7 @@ class SlotRowsTest {
           .isEqualTo(2 * source.getRows(family.getRange()).size());
     }
     for (MemoryGroup group : List.of(source, target)) {
-      assertThat(new ChangeDecoder().decodeEntry(group.log.getLast().payload())).isEmpty();
+      assertThat(new ChangeDecoder().decodeEntry(group.log.getLast()).transactions()).isEmpty();
       group.advanceTime(1000);
     }
     assertThat(source.deleteExpiredKeys()).isEqualTo(1);

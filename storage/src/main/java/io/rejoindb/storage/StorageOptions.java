@@ -25,6 +25,17 @@ public record StorageOptions(
   public static final StorageOptions DEFAULT =
       new StorageOptions(LogOptions.DEFAULT, 32L << 20, 1L << 30, 16L << 30, 512L << 20, 256 << 10);
 
+  /** Returns a copy that keeps at least {@code byteCount} of log. */
+  public StorageOptions withRetentionOfAtLeast(long byteCount) {
+    return new StorageOptions(
+        log,
+        Math.max(minRetainedBytes, byteCount),
+        Math.max(maxRetainedBytes, byteCount),
+        Math.max(maxPinnedBytes, byteCount),
+        maxUnflushedBytes,
+        imageChunkBytes);
+  }
+
   /**
    * Returns the space that an image of {@code imageBytes} must leave free for the log and flushes.
    */

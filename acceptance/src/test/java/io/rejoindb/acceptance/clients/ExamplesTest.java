@@ -24,7 +24,7 @@ class ExamplesTest {
 
   @Test
   void javaExamplePrintsExpectedOutput() throws Exception {
-    assertExpectedOutput(EXAMPLES.resolve("run-java.sh"));
+    assertExpectedOutput("indexed orders: 1\nindexed orders: 2\n", EXAMPLES.resolve("run-java.sh"));
   }
 
   @Test
@@ -32,10 +32,11 @@ class ExamplesTest {
     ExternalPrograms.requireOnPath("node");
     ExternalPrograms.requireInstalled(
         "examples/node/node_modules", Files.isDirectory(EXAMPLES.resolve("node/node_modules")));
-    assertExpectedOutput(Path.of("node"), EXAMPLES.resolve("node/main.js").toString());
+    assertExpectedOutput("", Path.of("node"), EXAMPLES.resolve("node/main.js").toString());
   }
 
-  private void assertExpectedOutput(Path program, String... firstArguments) throws Exception {
+  private void assertExpectedOutput(String extraOutput, Path program, String... firstArguments)
+      throws Exception {
     LocalCluster cluster =
         clusters.start(clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of()));
     List<String> arguments = new ArrayList<>(List.of(firstArguments));
@@ -48,6 +49,7 @@ class ExamplesTest {
 
     assertThat(process.waitFor(LocalCluster.TIMEOUT)).isTrue();
     assertThat(process.exitValue()).as(Files.readString(errorFile)).isZero();
-    assertThat(outputFile).hasSameTextualContentAs(EXAMPLES.resolve("expected-output.txt"));
+    assertThat(outputFile)
+        .hasContent(Files.readString(EXAMPLES.resolve("expected-output.txt")) + extraOutput);
   }
 }

@@ -43,6 +43,7 @@ public final class CommandTable {
             ExpiryCommands.createCommands(),
             ScanCommands.createCommands(),
             RecordCommands.createCommands(),
+            List.of(FeedCommand.COMMAND),
             TransactionCommands.createCommands(),
             OutOfScopeCommands.createCommands())) {
       for (Command command : group) {

@@ -2,14 +2,21 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.EntryVisitor;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.CommittedTransaction;
+import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +28,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,40 +38,65 @@ public final class ChangeDecoder {
   private Map<RowKey, byte[]> chunks = new HashMap<>();
   private List<ChunkedValue> stagedValues = List.of();
 
-  /** Creates a decoder that starts where {@link #hasStagedValues} was false for an earlier one. */
-  public ChangeDecoder() {}
+  /**
+   * The content of one entry.
+   *
+   * @param changesStaging whether a decoder that starts at this entry misses no chunk of a later
+   *     one
+   * @param ownership null unless the entry writes it
+   */
+  public record DecodedEntry(
+      long timeMillis,
+      List<CommittedTransaction> transactions,
+      boolean changesStaging,
+      @Nullable SlotOwnership ownership) {}
 
-  /** Creates a decoder that starts after the last entry of {@code snapshot}. */
-  public ChangeDecoder(RowReader snapshot) {
-    stagedValues = ChunkedValue.decodeList(snapshot.getValue(RowKeys.STAGED_VALUES));
-    chunks = collectStagedChunks(snapshot::getValue);
+  /** An entry stores a value that was staged before the decoder's first entry. */
+  public static final class MissingChunkException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    MissingChunkException(ChunkedValue value, int index) {
+      super("chunk %d of %s was staged before the first decoded entry".formatted(index, value));
+    }
   }
 
-  /** Returns whether later entries depend on the entries decoded so far. */
-  public boolean hasStagedValues() {
-    return !stagedValues.isEmpty();
+  /** Returns roughly the size of the chunks that the decoder holds. */
+  public long getHeldBytes() {
+    return (long) chunks.size() * ChunkedValue.CHUNK_BYTES;
   }
 
   /**
-   * Returns the transactions of the next data entry.
+   * Decodes the next data entry.
    *
    * @throws IOException if the entry's format is below 4 or unknown
-   * @throws IllegalStateException if it stores a value that was staged before the decoder's start
+   * @throws MissingChunkException after which the decoder is unusable
    */
-  public List<CommittedTransaction> decodeEntry(byte[] payload) throws IOException {
-    EntryDecoder entry = new EntryDecoder();
-    EntryPayload.visitContent(payload, entry);
-    chunks = collectStagedChunks(chunks::get);
-    return entry.transactions.stream()
-        .map(changes -> new CommittedTransaction(entry.timeMillis, changes))
-        .toList();
+  public DecodedEntry decodeEntry(DataEntry data) throws IOException {
+    EntryDecoder entry = visitEntry(data, new EntryDecoder());
+    List<CommittedTransaction> transactions =
+        entry.transactions.stream()
+            .map(changes ->
+                new CommittedTransaction(data.index().value(), entry.timeMillis, false, changes))
+            .toList();
+    return new DecodedEntry(entry.timeMillis, transactions, entry.changesStaging, entry.ownership);
   }
 
-  private Map<RowKey, byte[]> collectStagedChunks(Function<RowKey, byte @Nullable []> lookup) {
+  /** Like {@link #decodeEntry}, but only takes the entry's staged chunks. */
+  public void skipEntry(DataEntry data) throws IOException {
+    visitEntry(data, new ChunkCollector());
+  }
+
+  private <V extends EntryVisitor> V visitEntry(DataEntry data, V visitor) throws IOException {
+    EntryPayload.visitContent(data.payload(), visitor);
+    chunks = collectStagedChunks();
+    return visitor;
+  }
+
+  private Map<RowKey, byte[]> collectStagedChunks() {
     Map<RowKey, byte[]> stagedChunks = new HashMap<>();
     for (ChunkedValue value : stagedValues) {
       for (int index = 0; index < value.getChunkCount(); index++) {
-        byte[] chunk = value.findChunk(lookup, index);
+        byte[] chunk = value.findChunk(chunks::get, index);
         if (chunk != null) {
           stagedChunks.put(value.getChunkKey(index), chunk);
         }
@@ -75,15 +106,14 @@ public final class ChangeDecoder {
   }
 
   /** Removes and returns the chunks of {@code value} that have been written since its last use. */
-  private List<KeyChange.Segment> takeSegments(ChunkedValue value, boolean isWhole) {
-    List<KeyChange.Segment> segments = new ArrayList<>();
+  private List<Change.Segment> takeSegments(ChunkedValue value, boolean isWhole) {
+    List<Change.Segment> segments = new ArrayList<>();
     for (int index = 0; index < value.getChunkCount(); index++) {
       byte[] chunk = value.findChunk(chunks::remove, index);
       if (chunk != null) {
-        segments.add(new KeyChange.Segment(index * ChunkedValue.CHUNK_BYTES, chunk));
+        segments.add(new Change.Segment(index * ChunkedValue.CHUNK_BYTES, chunk));
       } else if (isWhole) {
-        throw new IllegalStateException(
-            "chunk %d of %s was staged before the first decoded entry".formatted(index, value));
+        throw new MissingChunkException(value, index);
       }
     }
     return segments;
@@ -94,7 +124,7 @@ public final class ChangeDecoder {
 
   /** What the annotations and field rows of a transaction say about its records. */
   private static final class OpenTransaction {
-    final List<KeyChange> changes = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
     final Set<Long> createdIds = new HashSet<>();
     final Map<ValueId, byte[]> originalKeys = new HashMap<>();
     final NavigableMap<RowKey, Optional<byte[]>> fieldRows = new TreeMap<>();
@@ -108,9 +138,34 @@ public final class ChangeDecoder {
     }
   }
 
-  private final class EntryDecoder implements EntryVisitor {
-    final List<List<KeyChange>> transactions = new ArrayList<>();
+  private class ChunkCollector implements EntryVisitor {
+    boolean changesStaging;
+
+    @Override
+    public void visitAnnotation(EntryAnnotation annotation) {}
+
+    @Override
+    public void visitRow(RowKey key, byte @Nullable [] value) {
+      if (key.equals(RowKeys.STAGED_VALUES)) {
+        stagedValues = ChunkedValue.decodeList(value);
+        changesStaging = true;
+      } else if (key.bytes()[0] == RowFamily.CHUNK.getPrefix()) {
+        chunks.compute(key, (_, _) -> value);
+      }
+    }
+
+    @Override
+    public void visitDeletedRange(RowRange range) {
+      if (range.equals(RowFamily.CHUNK.getRange())) {
+        stagedValues = List.of();
+      }
+    }
+  }
+
+  private final class EntryDecoder extends ChunkCollector {
+    final List<List<Change>> transactions = new ArrayList<>();
     long timeMillis;
+    @Nullable SlotOwnership ownership;
 
     private OpenTransaction transaction = new OpenTransaction();
     private @Nullable EntryAnnotation recordAnnotation;
@@ -138,23 +193,23 @@ public final class ChangeDecoder {
         transaction.fieldRows.put(key, Optional.ofNullable(value));
       } else if (key.equals(RowKeys.METADATA)) {
         timeMillis = KeyspaceMetadata.decode(value).clockMillis;
-      } else if (key.equals(RowKeys.STAGED_VALUES)) {
-        stagedValues = ChunkedValue.decodeList(value);
-      } else if (family == RowFamily.CHUNK.getPrefix()) {
-        chunks.compute(key, (_, _) -> value);
+      } else if (value != null && key.equals(OwnershipRows.CONTENT_KEY)) {
+        ownership = Decoder.decode(ByteBuffer.wrap(value), OwnershipRows::decodeOwnership);
+      } else {
+        super.visitRow(key, value);
       }
     }
 
     @Override
     public void visitDeletedRange(RowRange range) {
       if (range.equals(RowFamily.RECORD.getRange())) {
-        addChange(new KeyChange.Flush());
-      } else if (range.equals(RowFamily.CHUNK.getRange())) {
-        stagedValues = List.of();
+        addChange(new Change.Flush(SlotSet.ALL.toBits()));
+      } else {
+        super.visitDeletedRange(range);
       }
     }
 
-    private void addChange(@Nullable KeyChange change) {
+    private void addChange(@Nullable Change change) {
       recordAnnotation = null;
       if (change != null) {
         transaction.changes.add(change);
@@ -167,13 +222,13 @@ public final class ChangeDecoder {
       }
     }
 
-    private @Nullable KeyChange decodeRecordRow(RowKey key, byte @Nullable [] row) {
+    private @Nullable Change decodeRecordRow(RowKey key, byte @Nullable [] row) {
       if (recordAnnotation != null && recordAnnotation.kind() == EntryAnnotation.Kind.TRANSFERRED) {
         return null;
       }
       if (row == null) {
         EntryAnnotation cause = requireNonNull(recordAnnotation);
-        return new KeyChange.Deletion(
+        return new Change.Deletion(
             key.getSuffix(RowKeys.RECORD_KEY_OFFSET),
             cause.number(),
             cause.kind() == EntryAnnotation.Kind.EXPIRED);
@@ -183,8 +238,8 @@ public final class ChangeDecoder {
       return record.isString() ? decodeString(record, baseKey) : decodeHash(record, baseKey);
     }
 
-    private KeyChange decodeString(StoredRecord record, byte @Nullable [] baseKey) {
-      return new KeyChange.StringWrite(
+    private Change decodeString(StoredRecord record, byte @Nullable [] baseKey) {
+      return new Change.StringWrite(
           record.getKey(),
           record.getVersion(),
           record.getExpiryTime(),
@@ -192,10 +247,10 @@ public final class ChangeDecoder {
           record.getLength(),
           record.isChunked()
               ? takeSegments(record.getChunkedValue(), baseKey == null)
-              : List.of(new KeyChange.Segment(0, record.copyBody())));
+              : List.of(new Change.Segment(0, record.copyBody())));
     }
 
-    private KeyChange decodeHash(StoredRecord record, byte @Nullable [] baseKey) {
+    private Change decodeHash(StoredRecord record, byte @Nullable [] baseKey) {
       List<HashField> fields = new ArrayList<>();
       List<byte[]> removedNames = new ArrayList<>();
       if (record.isSmallHash()) {
@@ -214,7 +269,7 @@ public final class ChangeDecoder {
               }
             });
       }
-      return new KeyChange.HashWrite(
+      return new Change.HashWrite(
           record.getKey(),
           record.getVersion(),
           record.getExpiryTime(),

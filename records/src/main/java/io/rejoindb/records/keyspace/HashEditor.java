@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.RowKey;
+import io.rejoindb.resp.feed.HashField;
 import org.jspecify.annotations.Nullable;
 
 /**

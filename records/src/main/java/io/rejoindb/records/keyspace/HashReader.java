@@ -5,6 +5,7 @@ import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

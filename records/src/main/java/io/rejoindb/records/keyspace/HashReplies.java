@@ -5,6 +5,7 @@ import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.HashField;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -114,6 +114,10 @@ public class KeyspaceReader {
     return time.getTime();
   }
 
+  public final long getLoggedClockMillis() {
+    return getMetadata().clockMillis;
+  }
+
   public final long getKeyCount() {
     return getMetadata().keyCount;
   }

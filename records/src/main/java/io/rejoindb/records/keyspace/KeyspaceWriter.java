@@ -249,10 +249,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
         : Math.min(earliestTime - now.reachedMillis(), MAX_EXPIRY_WAIT_MILLIS);
   }
 
-  public long getLoggedClockMillis() {
-    return metadata.clockMillis;
-  }
-
   /** Returns the first keys that expire by {@code timeMillis}. A lookup deletes an expired key. */
   public List<byte[]> findExpiredKeys(long timeMillis) {
     return expiryIndex.findExpiredKeys(timeMillis);

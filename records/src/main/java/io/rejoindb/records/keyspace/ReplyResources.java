@@ -109,7 +109,8 @@ public final class ReplyResources {
     return neededBytes <= reservation.getBytes() || tryResize(neededBytes);
   }
 
-  void holdBytes(long bytes) {
+  /** Counts {@code bytes} more, or throws a {@link MemoryShortageException}. */
+  public void holdBytes(long bytes) {
     RecordLimits.checkReadBytes(heldBytes + bytes, RecordLimits.MAX_HELD_BYTES);
     if (!tryReserve(bytes)) {
       throw new MemoryShortageException(computeReservation(heldBytes + bytes));

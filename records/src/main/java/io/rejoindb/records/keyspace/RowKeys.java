@@ -22,7 +22,7 @@ import java.nio.ByteBuffer;
  */
 public final class RowKeys {
   static final RowKey METADATA = RowKey.of(RowFamily.METADATA.allocateKey(0));
-  static final RowKey STAGED_VALUES = RowKey.of(RowFamily.CHUNK.allocateKey(0));
+  public static final RowKey STAGED_VALUES = RowKey.of(RowFamily.CHUNK.allocateKey(0));
 
   static final int RECORD_KEY_OFFSET = 1 + Short.BYTES;
   static final int FIELD_HASH_OFFSET = 1 + Short.BYTES + Long.BYTES;

@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.resp.EncodedMapBuilder;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class RecordPipeline {
 
   private @Nullable ActiveSession session;
   private boolean isResumeScheduled;
+  private boolean isFeedReadRunning;
 
   /** The connection. It is called on its own thread, and never from within a call of its own. */
   public interface Listener {
@@ -99,6 +101,21 @@ public final class RecordPipeline {
     listener.onProgress();
   }
 
+  /** A feed request runs alone, and stays the first waiting request until it is done. */
+  private void startFeedRead(ActiveSession current, Request request) {
+    if (isFeedReadRunning || !(reads.isEmpty() && writes.isEmpty())) {
+      return;
+    }
+    isFeedReadRunning = true;
+    Consumer<Request.Outcome> onFinished =
+        outcome -> {
+          isFeedReadRunning = false;
+          waitingRequests.remove().complete(outcome);
+          resume();
+        };
+    new FeedRead(current.context, loop, request, onFinished).start(current.getReadBarrier(loop));
+  }
+
   private void dispatchRequests(ActiveSession current) {
     while (!waitingRequests.isEmpty() && tryDispatch(current, waitingRequests.element())) {
       waitingRequests.remove();
@@ -112,6 +129,10 @@ public final class RecordPipeline {
    * requests.
    */
   private boolean tryDispatch(ActiveSession current, Request request) {
+    if (request.findFeedRequest() != null) {
+      startFeedRead(current, request);
+      return false;
+    }
     int slot = request.getSlot();
     if (!request.isWrite()) {
       if (writes.isEmpty() || !writes.touchesSlot(slot)) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -55,6 +57,7 @@ public final class Request {
   private RequestBody body;
 
   private boolean isLoopTask;
+  private @Nullable FeedRequest feedRequest;
 
   private @Nullable RequestSequence sequence;
   private long number;
@@ -105,6 +108,15 @@ public final class Request {
           return Reply.OK;
         });
     return of(command, arguments, slot);
+  }
+
+  /** Creates the request for {@code RJ.CHANGES}, which is neither forwarded nor mirrored. */
+  public static Request ofFeed(FeedRequest feedRequest, byte[][] arguments, int slot) {
+    RequestBody body =
+        new RequestBody(FeedCommand.COMMAND, RequestBody.NO_ARGUMENTS, List.of(), List.of(), null);
+    Request request = new Request(body, slot, computeSize(arguments));
+    request.feedRequest = feedRequest;
+    return request;
   }
 
   /** Creates the request for {@code EXEC}; see {@link RequestBody#createTransaction}. */
@@ -163,6 +175,10 @@ public final class Request {
   /** See {@link RequestBody#listArguments}. */
   public List<byte[][]> listArguments() {
     return body.listArguments();
+  }
+
+  public @Nullable FeedRequest findFeedRequest() {
+    return feedRequest;
   }
 
   public boolean isDone() {
@@ -305,12 +321,11 @@ public final class Request {
     } else if (sequence.isBehindDeferral(number) || (!isWrite && abandonedReservation != null)) {
       discardReply();
     } else {
-      executeWithinBudget(keyspace, sequence, resources);
+      executeWithinBudget(keyspace, resources);
     }
   }
 
-  private void executeWithinBudget(
-      KeyspaceReader keyspace, RequestSequence owner, ReplyResources replyResources) {
+  private void executeWithinBudget(KeyspaceReader keyspace, ReplyResources replyResources) {
     replyResources.reset();
     try {
       reply = body.execute(keyspace);
@@ -322,10 +337,24 @@ public final class Request {
       if (keyspace instanceof KeyspaceWriter writer) {
         writer.rollBackRequest();
       }
-      discardReply();
-      missingReplyBytes = shortage.getRetryBytes();
-      owner.markDeferred(number);
+      defer(shortage);
     }
+  }
+
+  void defer(MemoryShortageException shortage) {
+    discardReply();
+    missingReplyBytes = shortage.getRetryBytes();
+    requireNonNull(sequence).markDeferred(number);
+  }
+
+  ReplyResources getReplyResources() {
+    return requireNonNull(resources);
+  }
+
+  /** Takes the place of {@link #execute}, or throws a {@link MemoryShortageException}. */
+  void setComputedReply(Reply computedReply) {
+    getReplyResources().finishReply(computedReply);
+    reply = computedReply;
   }
 
   /** Tells {@code listener} of the last {@link #execute}, if that has run a client's write. */

@@ -11,7 +11,9 @@ public interface Workers {
     /** Requests of the write executor that may take seconds. */
     LONG_WRITES,
     /** Slices of streamed replies. */
-    REPLY_SLICES
+    REPLY_SLICES,
+    /** The decoding of the change feed. */
+    CHANGE_FEED
   }
 
   /** Runs {@code task} once, and not within this call. Any thread may call it. */

@@ -65,11 +65,14 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
           "the record store has format version %d; this build reads versions up to %d"
               .formatted(row[0], GroupFormat.LATEST.number()));
     }
-    return new AppliedStateRow(
-        new GroupFormat(row[0]), decodeState(ByteBuffer.wrap(row).position(1)));
+    return new AppliedStateRow(new GroupFormat(row[0]), decodeState(row));
   }
 
-  private static AppliedState decodeState(ByteBuffer bytes) {
+  static AppliedState decodeState(byte @Nullable [] row) {
+    if (row == null) {
+      return AppliedState.EMPTY;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(row).position(1);
     return Decoder.decode(
         bytes,
         in -> {

@@ -245,6 +245,11 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
+    public LogIndex getAppliedIndex() {
+      return new LogIndex(sequence);
+    }
+
+    @Override
     public byte @Nullable [] getValue(RowKey key) {
       checkOpen();
       return cache.readThrough(key, sequence, storedRows::getValue);

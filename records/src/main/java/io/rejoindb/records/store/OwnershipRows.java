@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class OwnershipRows {
   private static final RowKey REVISION_KEY = RowKey.of(RowFamily.OWNERSHIP.allocateKey(0));
-  private static final RowKey CONTENT_KEY =
+  public static final RowKey CONTENT_KEY =
       RowKey.of(RowFamily.OWNERSHIP.allocateKey(1).put((byte) 'c'));
 
   private OwnershipRows() {}
@@ -97,12 +97,12 @@ public final class OwnershipRows {
         in.readInt());
   }
 
-  static void encodeRange(Encoder out, SlotRange range) {
+  public static void encodeRange(Encoder out, SlotRange range) {
     out.writeInt(range.first());
     out.writeInt(range.last());
   }
 
-  static SlotRange decodeRange(Decoder in) {
+  public static SlotRange decodeRange(Decoder in) {
     return new SlotRange(in.readInt(), in.readInt());
   }
 }

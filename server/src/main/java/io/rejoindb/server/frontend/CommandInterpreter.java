@@ -3,6 +3,9 @@ package io.rejoindb.server.frontend;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.feed.FeedRequest;
+import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.resp.HashSlots;
@@ -124,6 +127,9 @@ final class CommandInterpreter {
     Command.KeyPositions keys = command.getKeyPositions();
     int slot =
         computeSlot(arguments, keys.first(), command.findLastKeyIndex(arguments), keys.step());
+    if (command.equals(FeedCommand.COMMAND)) {
+      return interpretFeedCommand(arguments, slot);
+    }
     error = findRoutingError(slot);
     if (error != null) {
       return rejectCommand(error);
@@ -132,6 +138,25 @@ final class CommandInterpreter {
     return client.transaction.isOpen()
         ? client.transaction.queueRequest(request)
         : Exchange.ofRequest(request);
+  }
+
+  /** A cursor stays with its group, also if the slot of the command's key has moved. */
+  private Exchange interpretFeedCommand(byte[][] arguments, int slot) {
+    if (client.transaction.isOpen()) {
+      return rejectWithinTransaction(FeedCommand.COMMAND.getName());
+    }
+    try {
+      FeedRequest request = FeedCommand.parseRequest(arguments, topology.getOwnGroup());
+      Reply error =
+          request.group().equals(topology.getOwnGroup())
+              ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT)
+              : GroupRedirects.createOneTimeRedirect(client, slot, request.group());
+      return error != null
+          ? rejectCommand(error)
+          : Exchange.ofRequest(Request.ofFeed(request, arguments, slot));
+    } catch (CommandException invalid) {
+      return rejectCommand(invalid.toReply());
+    }
   }
 
   private Exchange interpretWatch(byte[][] arguments) {

@@ -116,6 +116,11 @@ final class Exchange implements RequestRouter.Exchange {
     reservation = null;
   }
 
+  /** Returns whether the latency counts as the group's. A feed request waits on purpose. */
+  boolean hasMeasuredRequest() {
+    return request != null && request.findFeedRequest() == null;
+  }
+
   boolean hasRequest() {
     return request != null;
   }

@@ -43,7 +43,7 @@ final class ExchangeRecorder {
     long latencyNanos = nowNanos - exchange.getArrivalNanos();
     commandStatistics.recordCall(
         exchange.getCommandIndex(), latencyNanos, reply instanceof Reply.SimpleError);
-    if (!exchange.hasRequest()) {
+    if (!exchange.hasMeasuredRequest()) {
       return;
     }
     if (sampleCount == 0 || nowNanos - windowStartNanos >= WINDOW_NANOS) {

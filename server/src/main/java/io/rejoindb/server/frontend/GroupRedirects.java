@@ -13,6 +13,12 @@ import java.util.List;
 final class GroupRedirects {
   private GroupRedirects() {}
 
+  /** Like {@link #createRedirect}, with {@code ASK}, which leaves a client's slot map unchanged. */
+  static Reply createOneTimeRedirect(ClientState client, int slot, GroupId group) {
+    Reply.SimpleError redirect = (Reply.SimpleError) createRedirect(client, slot, group);
+    return Reply.error(redirect.message().replaceFirst("^MOVED", "ASK"));
+  }
+
   /**
    * Returns {@code MOVED}, or {@code OTHERGROUP group first-slot last-slot address...} for a client
    * that keeps state per group and so must tell a moved slot from a new leader.

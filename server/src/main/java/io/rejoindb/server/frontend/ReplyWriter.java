@@ -163,7 +163,7 @@ final class ReplyWriter {
       Exchange exchange, Reply reply, long nowNanos, FrontendMetrics metrics) {
     if (reply instanceof Reply.SimpleError error) {
       countError(error, metrics);
-    } else if (exchange.hasRequest()) {
+    } else if (exchange.hasMeasuredRequest()) {
       (exchange.getRequest().isWrite() ? metrics.getWriteLatency() : metrics.getReadLatency())
           .recordLatency(nowNanos - exchange.getArrivalNanos());
     }

@@ -149,7 +149,8 @@ final class DataMember implements Member {
             disk,
             owner,
             records.getStoreFactory(),
-            StorageOptions.DEFAULT,
+            StorageOptions.DEFAULT.withRetentionOfAtLeast(
+                node.getConfig().get(Settings.LOG_RETENTION)),
             node.getRandom(),
             node.getBlockingExecutor());
     try {

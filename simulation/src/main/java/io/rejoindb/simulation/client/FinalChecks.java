@@ -71,10 +71,7 @@ final class FinalChecks {
     }
   }
 
-  /**
-   * Finishes the upgrade, reads every record, and deletes them all, after which no row may be left.
-   */
-  void requireConsistentStore() {
+  void requireFinishedUpgrade() {
     waitUntilLeaderPasses(
         "MigrationFinishes",
         leader -> {
@@ -84,6 +81,10 @@ final class FinalChecks {
           }
           return SlotRows.canTransferSlots(rows.getLatestRows());
         });
+  }
+
+  /** Reads every record, and deletes them all, after which no row may be left. */
+  void requireConsistentStore() {
     waitUntilLeaderPasses(
         "ExpiredKeysAreDeleted",
         leader -> {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Clients that send bursts of pipelines to every session from its start to just after its end, so
@@ -40,6 +41,7 @@ public final class Workload implements Observer {
   private final OperationGenerator generator;
   private final Map<ReplicaProcess, List<ClientConnection>> connectionsByProcess =
       new LinkedHashMap<>();
+  private @Nullable FeedConsumer feedConsumer;
   private GroupFormat format;
   private int connectionCount;
   private int operationCount;
@@ -66,11 +68,21 @@ public final class Workload implements Observer {
     return workload;
   }
 
+  public void addFeedConsumer() {
+    feedConsumer = new FeedConsumer(cluster, hosts, random.fork());
+    cluster.addObserver(feedConsumer);
+  }
+
   /** Ends the load on a group that has converged, and checks what it has left behind. */
   public void finishRun() {
     isStopped = true;
     FinalChecks checks = new FinalChecks(cluster, hosts, checker, this::openConnection);
     checks.requireReplies(listConnections());
+    checks.requireFinishedUpgrade();
+    if (feedConsumer != null) {
+      feedConsumer.requireCatchUp();
+      feedConsumer.stop();
+    }
     checks.requireConsistentStore();
     listConnections().forEach(ClientConnection::close);
     checks.requireReleasedResources();

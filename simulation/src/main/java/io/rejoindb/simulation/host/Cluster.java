@@ -136,7 +136,9 @@ public final class Cluster {
   /** Proposes a write that changes no record, past the request path. */
   public ClientRequest submitWrite(CoreHost core, ServingSession session, int paddingByteCount) {
     ClientRequest write = createRequest(core, session);
-    write.propose(WritePayloads.createDirectPayload(write.getId(), paddingByteCount));
+    write.propose(
+        WritePayloads.createDirectPayload(
+            core.getStorage().getRows().getFormat(), write.getId(), paddingByteCount));
     return write;
   }
 

@@ -34,13 +34,13 @@ public final class WritePayloads {
   }
 
   /** Returns the payload of a write that goes to the core directly, past the request path. */
-  static byte[] createDirectPayload(long id, int paddingByteCount) {
-    return encodeId(DIRECT_ROW, id, paddingByteCount);
+  static byte[] createDirectPayload(GroupFormat format, long id, int paddingByteCount) {
+    return encodeId(format, DIRECT_ROW, id, paddingByteCount);
   }
 
   /** The header's count of changes is left as it is: only RocksDB reads it. */
   static byte[] appendExecutorId(byte[] payload, long id) {
-    byte[] idPayload = encodeId(EXECUTOR_ROW, id, 0);
+    byte[] idPayload = encodeId(GroupFormat.INITIAL, EXECUTOR_ROW, id, 0);
     byte[] result = Arrays.copyOf(payload, payload.length + idPayload.length - HEADER_BYTES);
     System.arraycopy(
         idPayload, HEADER_BYTES, result, payload.length, idPayload.length - HEADER_BYTES);
@@ -51,12 +51,12 @@ public final class WritePayloads {
     return ByteBuffer.wrap(payload).getLong(payload.length - Long.BYTES);
   }
 
-  private static byte[] encodeId(RowKey row, long id, int paddingByteCount) {
+  private static byte[] encodeId(GroupFormat format, RowKey row, long id, int paddingByteCount) {
     RowOverlay changes = new RowOverlay(NO_ROWS);
     if (paddingByteCount > 0) {
       changes.deleteRow(RowKey.of(ByteBuffer.allocate(paddingByteCount).put(ROW_FAMILY)));
     }
     changes.putRow(row, ByteBuffer.allocate(Long.BYTES).putLong(id).array());
-    return changes.sealEntry(GroupFormat.INITIAL);
+    return changes.sealEntry(format);
   }
 }

@@ -18,6 +18,7 @@ import io.rejoindb.simulation.kernel.Trace;
 /** One seed: creates a group, injects the seed's faults under load, and requires convergence. */
 public final class SeededRun {
   private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
+  private static final int FEED_SEED_INTERVAL = 3;
   private static final long OPERATOR_DELAY = 2 * SECOND;
   private static final long MAX_EVENT_COUNT = 10_000_000;
 
@@ -53,7 +54,8 @@ public final class SeededRun {
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
       run.group.cluster().addObserver(new RepeatedHandovers(environment));
     }
-    RunResult result = RunResult.capture(seed, environment, run::execute);
+    RunResult result =
+        RunResult.capture(seed, environment, () -> run.execute(seed % FEED_SEED_INTERVAL == 1));
     FaultMix.DamagePolicy policy = run.plan.faults().damagePolicy();
     environment.counters().increment(policy);
     if (policy == FaultMix.DamagePolicy.WITHIN_BOUND && result.verdict().isBeyondBound()) {
@@ -62,9 +64,12 @@ public final class SeededRun {
     return result;
   }
 
-  private Verdict execute() {
+  private Verdict execute(boolean hasFeedConsumer) {
     environment.trace().recordDecision("plan", plan::toString);
     Workload workload = Workload.attach(group.cluster(), plan.workload());
+    if (hasFeedConsumer) {
+      workload.addFeedConsumer();
+    }
     group.cluster().addObserver(new WallClockFaults(environment, plan.shape().dataMemberCount()));
     group.scheduler().startAll();
     boolean faultyInit = plan.faults().startsDuringInit();

@@ -4,5 +4,7 @@ package io.rejoindb.simulation.serving;
 public enum ServingPath {
   APPLIED_DURING_READ,
   FORK_ONLY_READ,
+  FEED_CURSOR_REFUSED,
+  FEED_READ_FROM_PEER,
   CONNECTION_EVICTED
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -137,7 +138,7 @@ class VolumeCrashTest {
       for (int i = random.nextInt(1, 4); i > 0; i--) {
         byte[] payload =
             WritePayloads.createDirectPayload(
-                random.nextLong(), (int) random.drawLogUniform(8, 3000));
+                GroupFormat.INITIAL, random.nextLong(), (int) random.drawLogUniform(8, 3000));
         LogPosition position = new LogPosition(new Term(term), new LogIndex(log.size() + 1L));
         log.add(new DataEntry(position, payload));
         if (random.drawChance(0.2)) {

@@ -107,6 +107,12 @@ enum RequestMutation {
       "keyspace.LegacyFormat",
       "chunk.content",
       "new byte[chunk.content.length]"),
+  FEED_OMITS_A_FLUSH(
+      "FeedReproducesTheStore", "feed.BatchBuilder", "slots.toBits()", "new java.util.BitSet()"),
+  FEED_FORGETS_THE_STAGING_START(
+      "FeedReproducesTheStore", "feed.BatchBuilder", "start.stagingStart()", "start.position()"),
+  FEED_SENDS_A_PATCH_WITHOUT_ITS_BASE(
+      "FeedReproducesTheStore", "feed.BatchBuilder", "copy.hasBase(write)", "true"),
   STREAMED_REPLY_OMITS_OVERLAY(
       "RepliesAreLinearizable", "store.RowOverlay", "copy.addChange(row.change);", ""),
   CLOSED_CONNECTION_KEEPS_MEMORY(

@@ -21,12 +21,17 @@ public final class ClusterClients {
    * @param addressFile replaces the configured address file
    */
   public static ClientBuilder createBuilder(ClusterConfig config, @Nullable Path addressFile) {
+    return createBuilder(config, addressFile, AccessRole.APPLICATION);
+  }
+
+  /** Returns a builder with the credential of {@code role}, if its password file is present. */
+  public static ClientBuilder createBuilder(
+      ClusterConfig config, @Nullable Path addressFile, AccessRole role) {
     AddressBook addresses = AddressBook.open(config, addressFile);
     ClientBuilder builder =
         RejoinClient.builder()
             .seeds(() -> listSeeds(config, addresses))
             .clusterId(config.getClusterId().toString());
-    AccessRole role = AccessRole.APPLICATION;
     if (Files.exists(config.getSecrets().getPasswordFile(role))) {
       builder.credential(role.getUserName(), config.getSecrets().readPassword(role));
     }

@@ -1,4 +1,4 @@
-package io.rejoindb.records.keyspace;
+package io.rejoindb.resp.feed;
 
 /** One field of a hash. */
 public record HashField(byte[] name, byte[] value) {}

@@ -1,0 +1,180 @@
+package io.rejoindb.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.client.ChangeFeed;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.client.Transaction;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.ChangeBatchCodec;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.scheduler.FaultKind;
+import io.rejoindb.testbed.scheduler.FaultPlanner;
+import io.rejoindb.testbed.scheduler.Scheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ChangeFeedTest {
+  private static final GroupId GROUP = new GroupId(0);
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @Test
+  void replayReproducesTheDatabaseUnderLeaderFaults() throws Exception {
+    LocalCluster cluster = startCluster(2, Map.of("records.log_retention", "1GiB"));
+    RejoinClient client = clusters.connect(cluster);
+    List<CheckedConsumer> consumers =
+        new ArrayList<>(List.of(new CheckedConsumer(client, ChangeFeed.Start.NOW)));
+    FeedTraffic traffic = clusters.closeLater(new FeedTraffic(client));
+
+    for (FaultKind kind : List.of(FaultKind.PAUSE, FaultKind.WIPE, FaultKind.RUNNING_ZOMBIE)) {
+      traffic.waitForWrites();
+      consumers.add(new CheckedConsumer(client, ChangeFeed.Start.EXISTING));
+      var plan =
+          FaultPlanner.create(cluster, 1)
+              .planEvent(kind, cluster.waitForLeader(GROUP), Duration.ofMillis(500));
+      var fault =
+          new FutureTask<>(() -> new Scheduler(cluster, _ -> {}).run(plan, LocalCluster.TIMEOUT));
+      Thread.ofPlatform().start(fault);
+      while (!fault.isDone()) {
+        consumers.getFirst().catchUp();
+        consumers.getLast().pollAndReopen();
+      }
+      assertThat(fault.get().problems()).isEmpty();
+    }
+
+    var records = traffic.readRecords();
+    for (CheckedConsumer consumer : consumers) {
+      consumer.assertReaches(records);
+    }
+    assertThat(connectToLeader(cluster).call("FLUSHALL")).isEqualTo(Reply.OK);
+    assertThat(traffic.readRecords()).isNotEmpty().hasSizeLessThan(records.size());
+    consumers.getFirst().assertReaches(traffic.readRecords());
+  }
+
+  @Test
+  void cursorSurvivesALeaderFromASnapshotAndExpiresWithTheLastLog() throws Exception {
+    LocalCluster cluster = startCluster(1, Clusters.STABLE_LEADER);
+    RejoinClient client = clusters.connect(cluster);
+    String oldCursor = client.openFeed(ChangeFeed.Start.NOW).getCursor();
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 500; count++) {
+                client.execute(Commands.set("filler", new byte[4 << 20]));
+                try (ChangeFeed feed = client.resumeFeed(oldCursor)) {
+                  assertThat(feed.poll(LocalCluster.TIMEOUT)).isNotEmpty();
+                }
+              }
+            })
+        .hasMessageStartingWith("CURSOREXPIRED");
+
+    CheckedConsumer consumer = new CheckedConsumer(client, ChangeFeed.Start.NOW);
+    FeedTraffic traffic = clusters.closeLater(new FeedTraffic(client));
+    traffic.waitForWrites();
+    var records = traffic.readRecords();
+    MemberName rebuilt = cluster.waitForLeader(GROUP);
+    cluster.kill(List.of(rebuilt));
+    cluster.getVolumes().attachVolume(rebuilt, cluster.getVolumes().createEmptyVolume(rebuilt));
+    cluster.start(rebuilt);
+    cluster.waitUntilHealthy();
+    Cli.assertSucceeds("move-leader", "--config", cluster.getConfig().getFile(), rebuilt);
+
+    assertThat(cluster.getProcess(rebuilt).hasLoggedEvent("SNAPSHOT_INSTALLED")).isTrue();
+    consumer.assertReaches(records);
+  }
+
+  @Test
+  void commandBlocksRedirectsAndRefusesBadInput() throws Exception {
+    LocalCluster cluster = startCluster(2, Clusters.STABLE_LEADER);
+    RespConnection connection = connectToLeader(cluster);
+    String cursor =
+        ChangeBatchCodec.decodeBatch(connection.call("RJ.CHANGES", "b", "now")).cursor();
+
+    connection.send("RJ.CHANGES", "b", cursor, "BLOCK", "60000");
+    clusters.connect(cluster).execute(Commands.set("b", "1"));
+    assertThat(connection.readReply().toString())
+        .containsSubsequence("current", "Bulk[set]", "Bulk[b]", "Bulk[1]");
+
+    assertError(connection.call("RJ.CHANGES", "a", "NOW"), "MOVED");
+    assertError(connection.call("RJ.CHANGES", "b", cursor.substring(4)), "CURSORINVALID");
+    assertError(connection.call("RJ.CHANGES", "b", cursor, "BLOCK", "-1"), "ERR BLOCK must be");
+    assertError(connection.call("RJ.CHANGES", "b", cursor, "COPY"), "ERR syntax");
+    assertError(
+        connection.call("RJ.TXN", "b", "DO", "3", "RJ.CHANGES", "b", "NOW"), "not allowed inside");
+    try (var other =
+        new RespConnection(
+            cluster.getProcess(cluster.waitForLeader(new GroupId(1))).getAddress())) {
+      assertError(other.call("RJ.CHANGES", "a", cursor), "ASK 15495");
+    }
+    assertError(
+        connectToLeader(startCluster(1, Clusters.STABLE_LEADER)).call("RJ.CHANGES", "b", cursor),
+        "CURSORINVALID");
+  }
+
+  @Test
+  void changesCommandPrintsJsonLinesAndResumes() throws Exception {
+    LocalCluster cluster = startCluster(1, Map.of());
+    RejoinClient client = clusters.connect(cluster);
+    Path cursorFile = clusters.createDirectory().resolve("cursor");
+    Object[] arguments = {
+      "changes",
+      "--config",
+      cluster.getConfig().getFile(),
+      "--existing",
+      "--until-current",
+      "--cursor-file",
+      cursorFile
+    };
+
+    client.execute(Commands.set("binary", new byte[] {(byte) 0xff, 0}));
+    assertThat(Cli.assertSucceeds(arguments))
+        .hasLineCount(1)
+        .contains("\"value\":{\"base64\":\"/wA=\"}", "\"copy\":true");
+
+    client.execute(
+        new Transaction()
+            .add(Commands.setTextFields("{t}1", Map.of("f", "é\n")))
+            .add(Commands.set("{t}2", ""))
+            .build());
+    assertThat(Cli.assertSucceeds(arguments))
+        .hasLineCount(2)
+        .containsSubsequence(
+            "\"fields\":{\"f\":\"é\\n\"}", "\"last\":false", "\"value\":\"\"", "\"last\":true");
+
+    Files.writeString(cursorFile, Files.readString(cursorFile).substring(0, 20));
+    assertThat(Cli.run(arguments).errorOutput()).contains(cursorFile + ": the cursor is damaged");
+  }
+
+  private LocalCluster startCluster(int groupCount, Map<String, Object> settings) throws Exception {
+    return clusters.start(
+        clusters.create(new ClusterLayout("orders", groupCount, 3, 0), 0, settings));
+  }
+
+  private RespConnection connectToLeader(LocalCluster cluster) throws IOException {
+    return clusters.closeLater(
+        new RespConnection(cluster.getProcess(cluster.waitForLeader(GROUP)).getAddress()));
+  }
+
+  private static void assertError(Reply reply, String expectedText) {
+    assertThat(reply).isInstanceOf(Reply.SimpleError.class).asString().contains(expectedText);
+  }
+}

@@ -1,0 +1,2 @@
+/** Records and their changes as JSON lines. */
+package io.rejoindb.cli.feed;

@@ -1,0 +1,104 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.ChangeBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Finds a position at which each slot is in exactly one stream, although slots may be moving. */
+final class FeedStarter {
+  /** If three rounds see the same owners and epochs, no slot has moved during the second. */
+  private static final int ROUND_COUNT = 3;
+
+  private static final long RETRY_DELAY_MILLIS = 5;
+  private static final String[] KEYS_BY_SLOT = createKeys();
+
+  private final Function<Command<ChangeBatch>, CompletableFuture<ChangeBatch>> submitter;
+  private final int copySlot;
+
+  FeedStarter(
+      Function<Command<ChangeBatch>, CompletableFuture<ChangeBatch>> submitter,
+      ChangeFeed.Start start) {
+    this.submitter = submitter;
+    this.copySlot = start == ChangeFeed.Start.EXISTING ? 0 : -1;
+  }
+
+  FeedPosition findPosition(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<Map<List<Change>, ChangeBatch>> rounds = new ArrayList<>();
+    while (rounds.size() < ROUND_COUNT) {
+      Map<List<Change>, ChangeBatch> round = runRound();
+      if (!round.isEmpty() && (rounds.isEmpty() || round.keySet().equals(rounds.get(0).keySet()))) {
+        rounds.add(round);
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        throw new NotAppliedException(
+                "the change feed cannot start: slots kept moving for " + timeout, null)
+            .captureStackTrace();
+      } else {
+        rounds.clear();
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+    FeedPosition position = new FeedPosition();
+    rounds.get(1).values().forEach(position::addStream);
+    return position;
+  }
+
+  /** Returns each group's first batch by its slots; none unless every slot has one owner. */
+  private Map<List<Change>, ChangeBatch> runRound() {
+    Map<List<Change>, ChangeBatch> starts = new HashMap<>();
+    BitSet coveredSlots = new BitSet();
+    int slotCount = 0;
+    while (coveredSlots.cardinality() < HashSlots.SLOT_COUNT) {
+      int previousCount = slotCount;
+      for (CompletableFuture<ChangeBatch> reply : queryGaps(coveredSlots)) {
+        ChangeBatch batch = RejoinClient.waitForResult(reply);
+        List<Change> acquires =
+            batch.transactions().isEmpty() ? List.of() : batch.transactions().get(0).changes();
+        if (!acquires.isEmpty() && starts.putIfAbsent(acquires, batch) == null) {
+          for (Change acquire : acquires) {
+            BitSet slots = ((Change.Acquire) acquire).slots();
+            coveredSlots.or(slots);
+            slotCount += slots.cardinality();
+          }
+        }
+      }
+      if (slotCount == previousCount || slotCount != coveredSlots.cardinality()) {
+        return Map.of();
+      }
+    }
+    return starts;
+  }
+
+  /** Asks the owner of the middle of each range that is not covered. */
+  private List<CompletableFuture<ChangeBatch>> queryGaps(BitSet coveredSlots) {
+    List<CompletableFuture<ChangeBatch>> replies = new ArrayList<>();
+    for (int first = coveredSlots.nextClearBit(0); first < HashSlots.SLOT_COUNT; ) {
+      int end =
+          first < coveredSlots.length() ? coveredSlots.nextSetBit(first) : HashSlots.SLOT_COUNT;
+      replies.add(
+          submitter.apply(
+              ChangeFeed.createCommand(KEYS_BY_SLOT[(first + end) / 2], "NOW", 0, copySlot)));
+      first = coveredSlots.nextClearBit(end);
+    }
+    return replies;
+  }
+
+  private static String[] createKeys() {
+    String[] keys = new String[HashSlots.SLOT_COUNT];
+    for (int number = 0, missingCount = keys.length; missingCount > 0; number++) {
+      String key = Integer.toString(number);
+      int slot = HashSlots.computeSlot(Arguments.encode(key));
+      missingCount -= keys[slot] == null ? 1 : 0;
+      keys[slot] = key;
+    }
+    return keys;
+  }
+}

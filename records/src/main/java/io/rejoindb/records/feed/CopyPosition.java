@@ -1,0 +1,47 @@
+package io.rejoindb.records.feed;
+
+import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.resp.feed.Change;
+import java.util.Arrays;
+
+/**
+ * How far a consumer has copied the existing records. It has the current value of every record
+ * before {@code recordKey}, and of that record's fields before {@code fieldCursor}.
+ */
+record CopyPosition(RowKey recordKey, long fieldCursor) {
+  static CopyPosition ofSlot(int slot) {
+    return new CopyPosition(RowKeys.forRecord(slot, new byte[0]), 0);
+  }
+
+  /** Returns whether the consumer has what {@code write} builds on. */
+  boolean hasBase(Change.Write write) {
+    byte[] baseKey = write.baseKey();
+    if (baseKey == null) {
+      return true;
+    }
+    int order = RowKeys.forRecord(baseKey).compareTo(recordKey);
+    return order < 0 || (order == 0 && fieldCursor != 0 && Arrays.equals(baseKey, write.key()));
+  }
+
+  /** Returns the position after {@code change}, which is omitted if its base is missing. */
+  CopyPosition advancePast(Change change) {
+    return switch (change) {
+      case Change.Write write when !hasBase(write) -> rewindTo(RowKeys.forRecord(write.key()));
+      case Change.Write write when !Arrays.equals(write.baseKey(), write.key()) ->
+          restartRecord(write.key());
+      case Change.Deletion deletion -> restartRecord(deletion.key());
+      case Change.Flush _, Change.Release _ -> rewindTo(recordKey);
+      default -> this;
+    };
+  }
+
+  /** Returns the earlier of this position and the start of the record at {@code key}. */
+  CopyPosition rewindTo(RowKey key) {
+    return key.compareTo(recordKey) <= 0 ? new CopyPosition(key, 0) : this;
+  }
+
+  private CopyPosition restartRecord(byte[] key) {
+    return RowKeys.forRecord(key).equals(recordKey) ? rewindTo(recordKey) : this;
+  }
+}

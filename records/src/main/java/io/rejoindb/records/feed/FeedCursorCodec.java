@@ -1,0 +1,92 @@
+package io.rejoindb.records.feed;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.storage.disk.Checksums;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** The text of a cursor: URL-safe Base64 of a checksum, a format version and the fields. */
+public final class FeedCursorCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Suffices for a group that owns every other slot. */
+  private static final int MAX_TEXT_LENGTH = 128 << 10;
+
+  private FeedCursorCodec() {}
+
+  static String formatCursor(FeedCursor cursor) {
+    byte[] body = Encoder.encode(cursor, FeedCursorCodec::writeCursor);
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + body.length);
+    bytes.putInt(Checksums.compute(ByteBuffer.wrap(body))).put(body);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
+  }
+
+  /** Returns null if {@code text} is no cursor. */
+  public static @Nullable FeedCursor parseCursor(byte[] text) {
+    if (text.length > MAX_TEXT_LENGTH) {
+      return null;
+    }
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+      return bytes.remaining() > Integer.BYTES && bytes.getInt() == Checksums.compute(bytes.slice())
+          ? Decoder.decode(bytes, FeedCursorCodec::readCursor)
+          : null;
+    } catch (IllegalArgumentException | MalformedDataException _) {
+      return null;
+    }
+  }
+
+  private static void writeCursor(Encoder out, FeedCursor cursor) {
+    out.writeByte(FORMAT_VERSION);
+    ValueCodec.writeGroupId(out, cursor.group());
+    out.writeBoolean(cursor instanceof FeedCursor.Handoff);
+    switch (cursor) {
+      case FeedCursor.Handoff handoff -> {
+        out.writeInt(handoff.slot());
+        out.writeLong(handoff.epoch());
+      }
+      case FeedCursor.Stream stream -> {
+        out.writeLong(stream.streamRevision());
+        ValueCodec.writeHistoryId(out, stream.historyId());
+        ValueCodec.writePosition(out, stream.position());
+        ValueCodec.writePosition(out, stream.stagingStart());
+        out.writeList(stream.slots().ranges(), OwnershipRows::encodeRange);
+        out.writeNullable(
+            stream.copy(),
+            (_, copy) -> {
+              out.writeBytes(copy.recordKey().bytes());
+              out.writeLong(copy.fieldCursor());
+            });
+      }
+    }
+  }
+
+  private static FeedCursor readCursor(Decoder in) {
+    int version = in.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new CommandException(
+          "CURSORINVALID the cursor has format version %d, expected %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    GroupId group = ValueCodec.readGroupId(in);
+    return in.readBoolean()
+        ? new FeedCursor.Handoff(group, in.readInt(), in.readLong())
+        : new FeedCursor.Stream(
+            group,
+            in.readLong(),
+            ValueCodec.readHistoryId(in),
+            ValueCodec.readPosition(in),
+            ValueCodec.readPosition(in),
+            new SlotSet(in.readList(OwnershipRows::decodeRange)),
+            in.readNullable(_ -> new CopyPosition(new RowKey(in.readBytes()), in.readLong())));
+  }
+}

@@ -1,0 +1,14 @@
+package io.rejoindb.records.feed;
+
+import io.rejoindb.consensus.model.GroupId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of {@code RJ.CHANGES}.
+ *
+ * @param group the group that answers
+ * @param cursor null for {@code NOW}
+ * @param copySlot the slot from which the existing records are to be copied, or null
+ */
+public record FeedRequest(
+    GroupId group, @Nullable FeedCursor cursor, long blockNanos, @Nullable Integer copySlot) {}

@@ -1,0 +1,64 @@
+package io.rejoindb.records.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.resp.feed.Change;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The ranges that one entry adds to a stream, and those that it removes. */
+record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> released) {
+  private static final OwnershipChange NONE = new OwnershipChange(List.of(), List.of());
+
+  /** Compares {@code slots} with {@code ownership}, unless that is null or precedes the stream. */
+  static OwnershipChange compare(
+      SlotSet slots, long streamRevision, @Nullable SlotOwnership ownership) {
+    if (ownership == null || ownership.revision() < streamRevision) {
+      return NONE;
+    }
+    OwnershipChange change = new OwnershipChange(new ArrayList<>(), new ArrayList<>());
+    for (SlotAssignment assignment : ownership.assignments()) {
+      SlotSet assigned = new SlotSet(List.of(assignment.slots()));
+      SlotSet changed = assignment.isOwned() ? assigned.subtract(slots) : assigned.intersect(slots);
+      for (SlotRange range : changed.ranges()) {
+        (assignment.isOwned() ? change.acquired : change.released)
+            .add(new SlotAssignment(range, assignment.epoch(), assignment.recipient()));
+      }
+    }
+    return change;
+  }
+
+  static SlotSet collectSlots(List<SlotAssignment> assignments) {
+    return new SlotSet(assignments.stream().map(SlotAssignment::slots).toList());
+  }
+
+  List<Change> listAcquires() {
+    return acquired.stream()
+        .<Change>map(
+            range -> new Change.Acquire(collectSlots(List.of(range)).toBits(), range.epoch()))
+        .toList();
+  }
+
+  List<Change> listReleases(@Nullable CopyPosition copy) {
+    return released.stream().map(range -> createRelease(range, copy)).toList();
+  }
+
+  private static Change createRelease(SlotAssignment range, @Nullable CopyPosition copy) {
+    RowKey end = CopyPosition.ofSlot(range.slots().last() + 1).recordKey();
+    FeedCursor target =
+        new FeedCursor.Handoff(
+            requireNonNull(range.recipient()), range.slots().first(), range.epoch());
+    return new Change.Release(
+        collectSlots(List.of(range)).toBits(),
+        range.epoch(),
+        copy == null || copy.recordKey().compareTo(end) >= 0,
+        target.group().value(),
+        FeedCursorCodec.formatCursor(target));
+  }
+}

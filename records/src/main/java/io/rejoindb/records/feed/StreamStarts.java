@@ -1,0 +1,170 @@
+package io.rejoindb.records.feed;
+
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.ReadTime;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowView;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.ChangeBatch;
+import io.rejoindb.resp.feed.CommittedTransaction;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the first cursor of a stream. A stream starts when a group without slots acquires some,
+ * and a row records where.
+ */
+public final class StreamStarts {
+  private static final byte ROW_TAG = 's';
+
+  private StreamStarts() {}
+
+  /** {@code position} precedes the stream's first entry, which replaces {@code previous}. */
+  private record Start(HistoryId historyId, LogPosition position, SlotOwnership previous) {
+    long getRevision() {
+      return previous.revision() + 1;
+    }
+  }
+
+  /**
+   * Must accompany each change of ownership. {@code committed} is any position before its entry.
+   */
+  public static void recordOwnershipChange(
+      RowOverlay overlay,
+      SlotOwnership previous,
+      SlotOwnership next,
+      HistoryId historyId,
+      LogPosition committed) {
+    if (previous.getOwnedSlots().isEmpty() && !next.getOwnedSlots().isEmpty()) {
+      overlay.putRow(
+          RowKey.of(
+              RowFamily.OWNERSHIP
+                  .allocateKey(1 + Long.BYTES)
+                  .put(ROW_TAG)
+                  .putLong(previous.revision())),
+          Encoder.encode(
+              previous,
+              (out, ownership) -> {
+                ValueCodec.writeHistoryId(out, historyId);
+                ValueCodec.writePosition(out, committed);
+                OwnershipRows.encodeOwnership(out, ownership);
+              }));
+    }
+  }
+
+  /** Returns a batch that lists the slots of {@code snapshot}, and continues after it. */
+  public static ChangeBatch startAtSnapshot(
+      FeedRequest request, ServingSession session, RowView snapshot, LogIndex stagingStart) {
+    SlotOwnership ownership = OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges());
+    Start start = findLatestStart(snapshot, _ -> true);
+    Integer copySlot = request.copySlot();
+    FeedCursor.Stream cursor =
+        new FeedCursor.Stream(
+            request.group(),
+            start == null ? 0 : start.getRevision(),
+            session.history().id(),
+            new LogPosition(session.term(), snapshot.getAppliedIndex()),
+            new LogPosition(session.term(), stagingStart),
+            ownership.getOwnedSlots(),
+            copySlot == null ? null : CopyPosition.ofSlot(copySlot));
+    if (cursor.slots().isEmpty()) {
+      return createBatch(cursor, ChangeBatch.State.ENDED, List.of());
+    }
+    long timeMillis = new KeyspaceReader(snapshot, new ReadTime(() -> null)).getLoggedClockMillis();
+    List<Change> acquires = OwnershipChange.compare(SlotSet.EMPTY, 0, ownership).listAcquires();
+    return createBatch(
+        cursor,
+        copySlot == null ? ChangeBatch.State.CURRENT : ChangeBatch.State.COPYING,
+        List.of(
+            new CommittedTransaction(
+                snapshot.getAppliedIndex().value(), timeMillis, false, acquires)));
+  }
+
+  /** Returns an empty batch at the start of the stream that {@code handoff} leads to. */
+  public static ChangeBatch resolveHandoff(
+      FeedCursor.Handoff handoff, HistoryId historyId, RowReader snapshot) {
+    if (OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges()).getEpoch(handoff.slot())
+        < handoff.epoch()) {
+      return new ChangeBatch(
+          FeedCursorCodec.formatCursor(handoff),
+          handoff.group().value(),
+          "",
+          ChangeBatch.State.PENDING,
+          List.of());
+    }
+    Start start =
+        findLatestStart(snapshot, previous -> previous.getEpoch(handoff.slot()) < handoff.epoch());
+    GroupSettings settings = GroupState.read(snapshot).settings();
+    FeedCursor.Stream cursor =
+        start != null
+            ? new FeedCursor.Stream(
+                handoff.group(),
+                start.getRevision(),
+                start.historyId,
+                start.position,
+                start.position,
+                SlotSet.EMPTY,
+                null)
+            : new FeedCursor.Stream(
+                handoff.group(),
+                0,
+                historyId,
+                LogPosition.ZERO,
+                LogPosition.ZERO,
+                settings == null ? SlotSet.ALL : new SlotSet(settings.ownedSlots()),
+                null);
+    return createBatch(cursor, ChangeBatch.State.BEHIND, List.of());
+  }
+
+  static ChangeBatch createBatch(
+      FeedCursor.Stream cursor, ChangeBatch.State state, List<CommittedTransaction> transactions) {
+    int group = cursor.group().value();
+    return new ChangeBatch(
+        FeedCursorCodec.formatCursor(cursor),
+        group,
+        group + "." + cursor.streamRevision(),
+        state,
+        transactions);
+  }
+
+  private static @Nullable Start findLatestStart(
+      RowReader rows, Predicate<SlotOwnership> previousFilter) {
+    RowRange range = RowRange.ofPrefix(RowFamily.OWNERSHIP.allocateKey(1).put(ROW_TAG).array());
+    try (RowCursor starts = rows.openCursor(range, ScanOrder.DESCENDING)) {
+      while (starts.advance()) {
+        Start start =
+            Decoder.decode(
+                ByteBuffer.wrap(starts.getValue()),
+                in ->
+                    new Start(
+                        ValueCodec.readHistoryId(in),
+                        ValueCodec.readPosition(in),
+                        OwnershipRows.decodeOwnership(in)));
+        if (previousFilter.test(start.previous)) {
+          return start;
+        }
+      }
+    }
+    return null;
+  }
+}

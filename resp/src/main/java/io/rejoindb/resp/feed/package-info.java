@@ -1,0 +1,2 @@
+/** The values of the change feed, and their form in the reply of {@code RJ.CHANGES}. */
+package io.rejoindb.resp.feed;
