@@ -47,6 +47,14 @@ With three of five up and one of them wrong, no rule is exact: the leader cannot
 separate, and keys live too long. A group with three upgraded members is the same case: with the leader an hour ahead, no key
 expired early, but `EX 60` lasted 3,660 s. Their median would be exact for one wrong clock, and would delete keys for two.
 
+These would give the leader more evidence. None was built, and the case stays a stated limit.
+
+| Option | Why not |
+| --- | --- |
+| The witness's clock breaks the tie for the start of a TTL | Exact for one wrong clock. But with a member down, the witness would count among the two wrong clocks, and keys could be deleted early where they now only live too long. |
+| Keep the last samples of the members that are down | They end with the leader's term or its next stall, and rest on its monotonic clock for hours. |
+| Refuse relative TTLs while the bounds are apart | One wrong clock would stop every write with `EX`. |
+
 ## A logged clock that is already ahead
 
 | Option | Decision |

@@ -69,3 +69,10 @@ One more random draw per process made `SlowQuorumTest` fail: a leader that sends
 after 522 ms, against a limit of 500. More than a tenth of 200 seeds were over the limit (median 479 ms, maximum 556 ms). The
 former leader kept asking for pre-votes, and each grant postponed the other candidates. It now campaigns only if it has
 heard a peer: median 398 ms, maximum 423 ms. The test is unchanged.
+
+A stand-in came next: set the unknown suffix aside if a majority of the seats has new generations. A rolling restart does that too, so a member that was down for a night
+left a directory and a warning. The recovery's term need not be in the log, though. Every store derives it while it applies, and from format 4 keeps it in
+its applied-state row, which a snapshot carries. That row is in the digest, so under an older format the term is that of the last entry, on every replica and whatever its restarts.
+
+The copy's space is reserved before the download. Reserving the segments that hold the unapplied entries was too much: in three small-disk scenarios the
+snapshot no longer fitted. The receiver now reads those entries and sums their sizes, and only if the image ends in another term.

@@ -30,8 +30,7 @@ checks it, so the rule holds under any scheduler. The hard part is when to accep
 
 Only the last was built. It has three exceptions:
 
-- A connection that many threads share is never silent. Its refusal ends after 500 ms spent between requests. A slow
-  producer that ignores replies looks the same, and can still get a hole.
+- A connection that many threads share is never silent. After 500 ms spent between requests it is closed; see the last section.
 - The first `MOVED` is not withheld, or every handover would cost 100 ms; see below.
 - The Java client promises no order between concurrent calls, so it opts out with `CLIENT CAPA independent-writes`, which 0.1.0 ignores.
 
@@ -50,3 +49,22 @@ would execute before that end starts a withheld refusal.
 | **The earlier `MOVED`** | Chosen. It may be stale, which any redirection can be. |
 
 Only the last was built. It costs a client that returns within 100 ms of a redirection another 100 ms, or 500 ms if it never pauses.
+
+## Clients that never pause
+
+At first such a refusal simply ended after 500 ms, as did the search for the end of a redirected pipeline. Six of ten million seeds had that
+moment between two segments of one pipeline. No time limit can avoid this: without a pause, any later write may belong to the pipeline.
+
+| At the limit | Verdict |
+| --- | --- |
+| Send the errors, and go on refusing until a pause | A shared connection would never write again |
+| Close without the replies | Turns known refusals into unknown outcomes |
+| **Decode nothing more, send all replies, close** | Chosen. No write behind the refusal can run on that connection. |
+
+Only the last was built. A redirection's search now has no limit, because it withholds nothing until a write would be executed. The six seeds pass at f02908b with this change.
+
+Two things remain outside the promise. A pause of 100 ms between two requests ends a pipeline, also if the network caused it. And a library that resends
+its unanswered commands on a new connection passes the refusal, since the server cannot link the two.
+
+The simulated client must tell this closure from a needless one. Its first rule, a refusal that took 500 ms to arrive, was wrong in two of the six seeds:
+errors are also released while a request is half received. It now requires that its writes have been refused for that long.

@@ -209,15 +209,37 @@ wrong answer there. Seed 6616918 ends beyond the bound, so it is a test of the a
 
 | Seeds | Failure | Cause | State |
 | --- | --- | --- | --- |
-| 102950260 | A lost write | A zombie that the recovery never reached, and a rolled-back witness: two damaged members in a group of three. `FaultBound` took a generation from the zombie's own aborted Prepare for a promise, and counted one. | Open, and from one reading of the trace. Counting every replaced holder as damaged was rejected as too loose. A fix must track which coordinator it promised; both used term 4. |
+| 102950260 | A lost write | A zombie that the recovery never reached, and a rolled-back witness: two damaged members in a group of three. `FaultBound` took a generation from the zombie's own aborted Prepare for a promise, and counted one. | [The checker was wrong](#a-zombie-in-its-own-prepare) |
 | 111330135 | An intact volume was set aside | A recycled log segment's length was never synced. Release 0.1.0 has this too. | Fixed in 0a0885a |
 | 116110013 | No reply | A long write that waited for reply memory staged its values again and again. | Fixed in 848ab31 |
 | 103848321, 106209671, 113733181, 116718113, 118903133, 119223803 | An exception in the simulator | Its host assumed that a standby has a store. The server does not. | Fixed in f98b1ff |
-| 100544864, 106368804, 112520964, 113036351, 116133983, 119113564 | A hole in a pipeline | The refusal ends after 500 ms, between two segments of one pipeline. Without that limit they pass, but a busy shared connection is refused forever. | Open |
-| 119630681 | No convergence, beyond the fault bound | Two volumes were wiped during `replace-member`. The new member has the longest log but no seat, and `force-recover` refuses the others because of it. | Open |
+| 100544864, 106368804, 112520964, 113036351, 116133983, 119113564 | A hole in a pipeline | The refusal ends after 500 ms, between two segments of one pipeline. Without that limit they pass, but a busy shared connection is refused forever. | [Fixed](pipeline-holes.md#clients-that-never-pause) |
+| 119630681 | No convergence, beyond the fault bound | Two volumes were wiped during `replace-member`. The new member has the longest log but no seat, and `force-recover` refuses the others because of it. | [Fixed](#a-replacement-without-a-seat) |
 
-These ranges (first seed + count) did not finish within the run's time limit, and are not counted. Whether they were slow or hung is unknown:
-100330000+24029, 101830000+33600, 102030000+36646, 102330000+34335, 103130000+32881, 103452500+7989, 104930000+28272,
-106530000+42745, 107230000+21055, 107430000+16182, 107530000+21290, 107730000+38282, 109530000+26785, 109757668+11347,
-110630000+31153, 111130000+36250, 111830000+22009, 113130000+28888, 116430000+18391, 117130000+25373, 117430000+22253,
-118330000+12807, 119830000+15243.
+Another 23 ranges, with 588,046 seeds, had not finished within the run's time limit, and the runner printed nothing until a range's end. Run again at f02908b with
+a timeout of 45 s for each seed, all passed, so nothing hangs. Equal machines ran 94 to 158 seeds a second, and as few as 13 in a JVM's first 30 s. The runner now
+prints its progress and each failure at once, fails a seed that does not end, and can stop after a given time.
+
+### A zombie in its own Prepare
+
+Seed 102950260, with A, B, C and the witness:
+
+1. C starts a Prepare in term 4, which opens a generation, and is cut off. A clone of C starts.
+2. B recovers, also in term 4, with A, the clone and the witness. A write commits on B, the clone and the witness. A gets no entries.
+3. B loses power, and the witness is rolled back to before its promise. The original C recovers with A, and the witness stands in for B.
+
+The bound keeps a member damaged while a process runs "that a recovery replaced without reaching it". B's recovery never reached the original C. The witness counts
+because the recovery went without B. That is two damaged members in a group of three, so the promise does not cover the run. Nor could C refuse on what it heard: A's
+term 4 and new generation are also what an aborted Prepare by B leaves, after which a group with a dead B must recover.
+
+`FaultBound` had asked whether the replaced process had any newer generation. It now asks whether that process sent a promise to the author of the recovery's membership,
+in its term. The same gap would have hidden a promise to any other aborted Prepare.
+
+On seeds 0 to 99,999, at f02908b with the fixes, the two rules disagree in 103. The injector consults the bound, so 4 of those take another course, and no verdict changes.
+`ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE` ends beyond the bound, and loses its write under the old rule.
+
+### A replacement without a seat
+
+In seed 119630681 the new member had copied one entry more than the member that it replaced, but not the entry that gave it a seat. It could not force a recovery, and its log
+made the other refuse. Ignoring that log would discard the best one that is left. The other member now copies it, as an ordinary coordinator would, and accepts the command's next
+request. The command had the same fault: it chose the member without a seat. If only that member has a log, it still cannot recover from it.

@@ -37,6 +37,7 @@ Symbols come from `dlsym`, because the JDK's default lookup would bypass the `LD
 RocksDB has codes for `ENOSPC` and `ENOENT`, but none for `EDQUOT` or a failure of its `OPTIONS` file. After such a failure at
 open, a write of 1 MiB finds out whether the disk is full. An `EDQUOT` in a running RocksDB still ends the process, since RocksDB
 cannot resume from it; the next start then waits for space. `FullDiskTest` now runs in German.
+`DiskQuotaTest` confirmed both. It preloads a library, because the test machines' kernel has no quota format; a real quota is untested.
 
 ## Settings of a restore
 
