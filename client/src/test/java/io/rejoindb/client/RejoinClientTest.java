@@ -224,7 +224,7 @@ class RejoinClientTest {
     second.isSilent = true;
 
     client.submit(WRITE);
-    waitUntil(() -> third.countCommands("EXISTS") >= 6);
+    waitUntil(() -> third.countCommands("DBSIZE") >= 6);
 
     assertThat(second.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
   }

@@ -99,25 +99,23 @@ final class TopologyReplies {
         : members;
   }
 
-  /** The entries of one group share the encoding of its members. */
+  /** Followers serve nothing, so only the first range of a group lists them. */
   private static List<SlotsEntry> createSlotsEntries(GroupState state) {
     List<Reply> members = state.members().stream().map(TopologyReplies::describeSlotsNode).toList();
     List<SlotsEntry> entries = new ArrayList<>();
     for (SlotRange range : state.ranges()) {
-      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), members.stream()).toList());
-      entries.add(
-          new SlotsEntry(
-              range.first(), state.ranges().size() == 1 ? Reply.preEncode(entry) : entry));
+      Stream<Reply> nodes = members.stream().limit(entries.isEmpty() ? members.size() : 1);
+      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), nodes).toList());
+      entries.add(new SlotsEntry(range.first(), Reply.preEncode(entry)));
     }
     return entries;
   }
 
   private static Reply describeSlotsNode(MemberAddress member) {
-    return Reply.preEncode(
-        Reply.array(
-            Reply.bulk(member.address().host()),
-            Reply.integer(member.address().port()),
-            Reply.bulk(computeNodeId(member.name()))));
+    return Reply.array(
+        Reply.bulk(member.address().host()),
+        Reply.integer(member.address().port()),
+        Reply.bulk(computeNodeId(member.name())));
   }
 
   private static Reply assembleSlots(List<List<SlotsEntry>> parts) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -33,6 +35,29 @@ class TopologyRepliesTest {
     assertThat(getText(before.getFirst())).doesNotContain("leader");
     assertThat(getText(after.getFirst())).containsSubsequence("leader", "host");
     assertThat(after.getLast()).isSameAs(before.getLast());
+  }
+
+  @Test
+  void listsFragmentedRangesInOrderAndGroupsWithoutSlots() {
+    Topology topology = createTopology("orders", 1);
+    topology.refreshConfiguration(topology.getLayout().withAddedGroups(2));
+    topology.setOwnership(
+        SlotOwnership.createInitial(SlotSet.ALL.ranges())
+            .assignSlots(SlotSet.ofRange(5, 9), 1, new GroupId(2)));
+    TopologyReplies replies = new TopologyReplies(topology);
+
+    assertThat(
+            getText(Reply.preEncode(replies.getSlots()))
+                .lines()
+                .filter(line -> line.startsWith(":") && !line.equals(":7000")))
+        .containsExactly(":0", ":4", ":5", ":9", ":10", ":16383");
+    assertThat(
+            getText(replies.getNodes())
+                .lines()
+                .filter(line -> line.contains("master"))
+                .map(line -> line.split("connected", -1)[1]))
+        .containsExactly(" 0-4 10-16383", "", " 5-9");
+    assertThat(((Reply.Array) replies.getShards()).elements()).hasSize(3);
   }
 
   @ParameterizedTest
