@@ -71,8 +71,37 @@ public record SlotOwnership(
    * it.
    */
   public boolean acceptsSlot(int slot) {
-    return ownsSlot(slot)
-        || moves.stream().anyMatch(move -> move.isImport() && move.slots().contains(slot));
+    return ownsSlot(slot) || findImport(slot) != null;
+  }
+
+  /** Returns whether the group owns {@code slot} and has not frozen it. */
+  public boolean servesSlot(int slot) {
+    for (int index = 0; index < moves.size(); index++) {
+      if (moves.get(index).step() == SlotMove.Step.FROZEN
+          && moves.get(index).slots().contains(slot)) {
+        return false;
+      }
+    }
+    return ownsSlot(slot);
+  }
+
+  public boolean hasFrozenSlots() {
+    return moves.stream().anyMatch(move -> move.step() == SlotMove.Step.FROZEN);
+  }
+
+  public @Nullable SlotMove findImport(int slot) {
+    return moves.stream()
+        .filter(move -> move.isImport() && move.slots().contains(slot))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the slots of which the group may store rows that no command may see. */
+  public SlotSet getHiddenSlots() {
+    return moves.stream()
+        .filter(move -> !move.isUndecided())
+        .map(SlotMove::slots)
+        .reduce(SlotSet.EMPTY, SlotSet::union);
   }
 
   public SlotSet getOwnedSlots() {

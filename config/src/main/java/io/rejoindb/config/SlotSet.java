@@ -39,6 +39,10 @@ public record SlotSet(List<SlotRange> ranges) {
     return new SlotSet(ranges);
   }
 
+  public static SlotSet ofBits(BitSet bits) {
+    return new SlotSet(listRanges(bits));
+  }
+
   public boolean contains(int slot) {
     return findIndex(ranges, range -> range, slot) >= 0;
   }
@@ -66,7 +70,7 @@ public record SlotSet(List<SlotRange> ranges) {
   public SlotSet subtract(SlotSet other) {
     BitSet bits = toBits();
     bits.andNot(other.toBits());
-    return new SlotSet(listRanges(bits));
+    return ofBits(bits);
   }
 
   public BitSet toBits() {

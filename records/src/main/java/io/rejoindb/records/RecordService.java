@@ -8,12 +8,16 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
+import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.SlotSizes;
+import io.rejoindb.records.moves.MovePort;
+import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingPort;
 import io.rejoindb.records.serving.ShadowService;
@@ -29,10 +33,12 @@ import io.rejoindb.records.store.RowView;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +60,7 @@ public final class RecordService {
   private volatile @Nullable ShadowService shadow;
   private CompletableFuture<SlotSizes> slotSizes =
       CompletableFuture.completedFuture(SlotSizes.EMPTY);
+  private volatile @Nullable SlotMover mover;
 
   /** Creates a service that belongs to no cluster. An empty store starts in the latest format. */
   public RecordService(
@@ -114,6 +121,40 @@ public final class RecordService {
 
   public RequestService getRequestService() {
     return requests;
+  }
+
+  /** Creates this replica's one {@link SlotMover}, before it first serves. */
+  public SlotMover createMover(GroupId group, MovePort movePort) {
+    SlotMover created =
+        new SlotMover(
+            requests,
+            group,
+            requireNonNull(layoutValidator).getEffectiveSettings().ownedSlots(),
+            movePort);
+    mover = created;
+    return created;
+  }
+
+  public @Nullable SlotMover findMover() {
+    return mover;
+  }
+
+  /** Returns roughly the space that {@code slots} take. The caller holds a snapshot. */
+  public long estimateBytes(SlotSet slots) {
+    try {
+      RocksStateStore current = requireNonNull(store);
+      // The sizes of ranges omit the blob files, so they give only a fraction.
+      ToDoubleFunction<SlotSet> rangeBytes =
+          set ->
+              SlotRows.listRanges(set).stream()
+                  .mapToDouble(range -> (double) current.estimateRangeBytes(range))
+                  .sum();
+      double fraction =
+          rangeBytes.applyAsDouble(slots) / (1 + rangeBytes.applyAsDouble(SlotSet.ALL));
+      return Math.round(Math.min(1, fraction) * (double) current.getSizeBytes());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Creates this replica's one {@link ShadowService}. */

@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.keyspace.ChangeDecoder;
@@ -26,8 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** From the highest format of release 0.1.0 to the latest. */
 class FormatMigrationTest {
   private static final String LARGE_VALUE = LargeValueTest.createValue(300_000, 300_000);
-  private static final RowRange TAGGED_CHUNKS =
-      SlotRows.listRanges(MemoryGroup.SETTINGS.ownedSlots().getFirst()).getFirst();
+  private static final RowRange TAGGED_CHUNKS = SlotRows.listRanges(SlotSet.ALL).getFirst();
 
   private final MemoryGroup group = new MemoryGroup(GroupFormat.CHUNKS);
 

@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.serving.LeaderLocator;
@@ -13,6 +14,7 @@ import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +26,32 @@ final class SteppedConnection
   final RequestSequence sequence;
   private final boolean usesSequence;
   private final List<Call> calls = new ArrayList<>();
+  boolean isReading = true;
 
-  record Call(Request getRequest) implements RequestRouter.Exchange {
+  static final class Call implements RequestRouter.Exchange {
+    private final Request request;
+    private @Nullable Reply routerReply;
+
+    Call(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public Request getRequest() {
+      return request;
+    }
+
+    @Nullable Reply findReply() {
+      return routerReply == null
+              && request.isDone()
+              && request.getOutcome() == Request.Outcome.REPLIED
+          ? request.getReply()
+          : routerReply;
+    }
+
     @Override
     public void setReply(Reply reply) {
-      getRequest.completeWithError(reply);
+      routerReply = reply;
     }
   }
 
@@ -66,9 +89,9 @@ final class SteppedConnection
   /** Returns the replies up to the first that is not known yet. */
   List<String> getReplies() {
     return calls.stream()
-        .map(Call::getRequest)
-        .takeWhile(request -> request.isDone() && request.getOutcome() == Request.Outcome.REPLIED)
-        .map(request -> TestConnection.format(request.getReply()))
+        .map(Call::findReply)
+        .takeWhile(Objects::nonNull)
+        .map(TestConnection::format)
         .toList();
   }
 
@@ -80,7 +103,7 @@ final class SteppedConnection
 
   @Override
   public boolean canAcceptReplies() {
-    return true;
+    return isReading;
   }
 
   @Override
@@ -91,6 +114,11 @@ final class SteppedConnection
   @Override
   public @Nullable IntFunction<Reply> findRedirection() {
     return null;
+  }
+
+  @Override
+  public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
+    return Reply.error("MOVED " + owner);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.clock.AgreedClock;
@@ -11,6 +12,8 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
@@ -33,6 +36,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -42,7 +46,6 @@ import java.util.stream.IntStream;
 final class SteppedReplica implements ServingPort, Workers {
   static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(1);
 
-  private static final History HISTORY = History.createInitial(new HistoryId(new UUID(0, 0)));
   private static final long START_MILLIS = 1_800_000_000_000L;
 
   final SteppedLoop loop = new SteppedLoop();
@@ -54,6 +57,11 @@ final class SteppedReplica implements ServingPort, Workers {
 
   final MemoryRowStore store;
   final RequestService service;
+  History history = History.createInitial(new HistoryId(new UUID(0, 0)));
+
+  /** The entries up to this index cannot be queried. */
+  int compactedIndex;
+
   double missRate;
   long clockSkewMillis;
   boolean isCommitHeld;
@@ -100,7 +108,7 @@ final class SteppedReplica implements ServingPort, Workers {
       proposals.remove().getValue().onNotApplied();
     }
     service.startServing(
-        new ServingSession(++sessionCount, HISTORY, new Term(1), new LogIndex(log.size())), store);
+        new ServingSession(++sessionCount, history, new Term(1), new LogIndex(log.size())), store);
     runUntilIdle();
   }
 
@@ -207,6 +215,23 @@ final class SteppedReplica implements ServingPort, Workers {
       callback.onConfirmed(new LogIndex(log.size()));
     } else {
       callback.onRejected();
+    }
+  }
+
+  @Override
+  public void queryEntries(
+      ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
+    LogPosition after = requireNonNullElse(query.after(), log.getLast().position());
+    int index = (int) after.index().value();
+    if (!query.historyId().equals(history.id())) {
+      callback.accept(EntryQueryResult.Failure.OTHER_HISTORY);
+    } else if (index < compactedIndex) {
+      callback.accept(EntryQueryResult.Failure.COMPACTED);
+    } else {
+      int endIndex = Math.min(log.size(), index + 1 + random.nextInt(40));
+      callback.accept(
+          new EntryQueryResult.Entries(
+              after, List.copyOf(log.subList(index, endIndex)), new LogIndex(log.size())));
     }
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.records.keyspace;
 import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowOverlay;
@@ -101,6 +102,16 @@ public final class ChunkWriter {
       writeUnreferencedValues(List.of());
     }
     forgetStagedValues();
+  }
+
+  /**
+   * Ends a staging that writes to {@code slots}. Its request then writes the values in its own
+   * entry.
+   */
+  public void endStagingIn(SlotSet slots) {
+    if (stagedValues.stream().anyMatch(staged -> slots.contains(staged.value.slot()))) {
+      endStaging();
+    }
   }
 
   /** Stores {@code content}, without writing a chunk if it has been staged. */

@@ -1,11 +1,13 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.HashSlots;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,8 +22,14 @@ final class ExpiryIndex {
 
   private final RowOverlay overlay;
 
-  /** No row is below this key, so a search does not pass the tombstones of earlier ones. */
+  /**
+   * No row of a served slot is below this key, so a search does not pass the tombstones of earlier
+   * ones.
+   */
   private RowKey lowerBound = RowKeys.forExpiry(0, LOWEST_KEY);
+
+  /** The lowest row that a search has passed because the group did not serve its slot. */
+  private RowKey lowestSkippedKey = RowFamily.EXPIRY.getRange().end();
 
   ExpiryIndex(RowOverlay overlay) {
     this.overlay = overlay;
@@ -56,26 +64,41 @@ final class ExpiryIndex {
     includeKey(forkIndex.lowerBound);
   }
 
+  void includeSkippedRows() {
+    includeKey(lowestSkippedKey);
+    lowestSkippedKey = RowFamily.EXPIRY.getRange().end();
+  }
+
   private void includeKey(RowKey indexKey) {
     if (indexKey.compareTo(lowerBound) < 0) {
       lowerBound = indexKey;
     }
   }
 
-  /** Returns the first keys that expire at or before {@code timeMillis}. */
-  List<byte[]> findExpiredKeys(long timeMillis) {
+  /** Returns those of the first keys that expire by {@code timeMillis} whose slots are served. */
+  List<byte[]> findExpiredKeys(long timeMillis, SlotOwnership ownership) {
     List<byte[]> keys = new ArrayList<>();
     RowRange range =
         new RowRange(lowerBound, RowKeys.forExpiry(timeMillis + LOOKAHEAD_MILLIS, LOWEST_KEY));
     try (RowCursor rows = overlay.openCursor(range, ScanOrder.ASCENDING)) {
       boolean hasRow = rows.advance();
-      lowerBound = hasRow ? rows.getKey() : range.end();
-      while (hasRow
-          && keys.size() < MAX_BATCH_SIZE
-          && RowKeys.getExpiryTime(rows.getKey()) <= timeMillis) {
-        keys.add(rows.getKey().getSuffix(RowKeys.EXPIRY_KEY_OFFSET));
+      // The bound moves last, so that a search that misses the cache is repeated on the same range.
+      RowKey firstServedKey = hasRow ? rows.getKey() : range.end();
+      for (int count = 0;
+          hasRow && count < MAX_BATCH_SIZE && RowKeys.getExpiryTime(rows.getKey()) <= timeMillis;
+          count++) {
+        byte[] key = rows.getKey().getSuffix(RowKeys.EXPIRY_KEY_OFFSET);
+        if (ownership.servesSlot(HashSlots.computeSlot(key))) {
+          keys.add(key);
+        } else if (rows.getKey().compareTo(lowestSkippedKey) < 0) {
+          lowestSkippedKey = rows.getKey();
+        }
         hasRow = rows.advance();
+        if (keys.isEmpty()) {
+          firstServedKey = hasRow ? rows.getKey() : range.end();
+        }
       }
+      lowerBound = firstServedKey;
     }
     return keys;
   }

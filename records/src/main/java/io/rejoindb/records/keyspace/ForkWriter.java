@@ -14,8 +14,12 @@ final class ForkWriter extends KeyspaceWriter {
   private final boolean isDryRun;
   long earliestLiveExpiryTime = Long.MAX_VALUE;
 
-  ForkWriter(RowReader snapshot, TokenPolicy tokenPolicy, boolean isDryRun) {
-    super(new RowOverlay(snapshot), tokenPolicy);
+  ForkWriter(
+      RowReader snapshot,
+      TokenPolicy tokenPolicy,
+      OwnershipCache ownershipCache,
+      boolean isDryRun) {
+    super(new RowOverlay(snapshot), tokenPolicy, ownershipCache);
     this.isDryRun = isDryRun;
     expiryIndex.ignoreStoredRows();
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
@@ -11,8 +12,12 @@ public final class KeyListReader extends RowScanReader {
   private final RowRange range;
   private final BiPredicate<KeyspaceReader, byte[]> keyFilter;
 
-  private KeyListReader(RowRange range, BiPredicate<KeyspaceReader, byte[]> keyFilter) {
+  private final SlotSet hiddenSlots;
+
+  private KeyListReader(
+      RowRange range, BiPredicate<KeyspaceReader, byte[]> keyFilter, SlotSet hiddenSlots) {
     super(range);
+    this.hiddenSlots = hiddenSlots;
     this.range = range;
     this.keyFilter = keyFilter;
   }
@@ -29,7 +34,9 @@ public final class KeyListReader extends RowScanReader {
         }
       }
     }
-    return new KeyListReader(matchRange, keyFilter).readAggregate(keyspace, keyCount, false);
+    SlotSet hiddenSlots = keyspace.getOwnership().getHiddenSlots();
+    return new KeyListReader(matchRange, keyFilter, hiddenSlots)
+        .readAggregate(keyspace, keyCount, false);
   }
 
   @Override
@@ -38,7 +45,9 @@ public final class KeyListReader extends RowScanReader {
       byte[] header = seekRow(keyspace).getValuePrefix(StoredRecord.HEADER_SIZE);
       StoredRecord record = new StoredRecord(getRowKey(), header);
       consumeRow();
-      if (!keyspace.isExpired(record) && keyFilter.test(keyspace, record.getKey())) {
+      if (!hiddenSlots.contains(record.getSlot())
+          && !keyspace.isExpired(record)
+          && keyFilter.test(keyspace, record.getKey())) {
         return ValueReplies.holdBytes(keyspace, record.getKey());
       }
     }

@@ -26,6 +26,7 @@ public final class KeyspaceFork {
   private final long clockMillis;
   private final AgreedTime time;
   private final TokenPolicy tokenPolicy;
+  private final OwnershipCache ownershipCache;
   private final CreationLog.@Nullable Copy creationCounts;
   private final List<ChunkWriter.StagedValue> stagedValues;
   private @Nullable ForkWriter writer;
@@ -45,12 +46,14 @@ public final class KeyspaceFork {
     maxVersion = baseVersion + versionCount;
     clockMillis = parent.getMetadata().clockMillis;
     time = parent.getTime();
+    ownershipCache = parent.ownershipCache;
     tokenPolicy = parent.getTokens().getPolicy();
   }
 
   /** Returns the fork's writer. It may block on the disk. */
   public KeyspaceWriter openWriter(RowReader snapshot) {
-    ForkWriter opened = new ForkWriter(snapshot, tokenPolicy, creationCounts == null);
+    ForkWriter opened =
+        new ForkWriter(snapshot, tokenPolicy, ownershipCache, creationCounts == null);
     KeyspaceMetadata metadata = opened.getMetadata();
     baseKeyCount = metadata.keyCount;
     if (opened.isDryRun()) {

@@ -65,6 +65,10 @@ public final class KeyspaceForks {
     }
   }
 
+  void recordChangeOfSlots(BitSet slots) {
+    openForks.forEach(fork -> fork.hasConflict |= fork.slots.intersects(slots));
+  }
+
   void recordChangeOfAllSlots() {
     openForks.forEach(fork -> fork.hasConflict = true);
   }

@@ -2,8 +2,11 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.reply.ReplySizes;
+import io.rejoindb.records.store.ConcatenatedCursor;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -31,7 +34,9 @@ public class KeyspaceReader {
   /** The reservation of a command's arguments covers a reply of this size. */
   private static final int MAX_UNCOUNTED_BYTES = 128;
 
+  final OwnershipCache ownershipCache;
   private final RowReader rows;
+  private @Nullable SlotOwnership storedOwnership;
   private @Nullable KeyspaceMetadata storedMetadata;
   private long readBytes;
   private long streamedBytes;
@@ -41,6 +46,11 @@ public class KeyspaceReader {
   ReadTime time;
 
   public KeyspaceReader(RowReader rows, ReadTime time) {
+    this(rows, time, new OwnershipCache());
+  }
+
+  public KeyspaceReader(RowReader rows, ReadTime time, OwnershipCache ownershipCache) {
+    this.ownershipCache = ownershipCache;
     this.rows = rows;
     this.time = time;
   }
@@ -118,6 +128,14 @@ public class KeyspaceReader {
     return getMetadata().clockMillis;
   }
 
+  /** Returns the ownership in the state that this reader sees. */
+  public SlotOwnership getOwnership() {
+    if (storedOwnership == null) {
+      storedOwnership = ownershipCache.readOwnership(rows);
+    }
+    return storedOwnership;
+  }
+
   public final long getKeyCount() {
     return getMetadata().keyCount;
   }
@@ -185,9 +203,22 @@ public class KeyspaceReader {
     return new HashReader(this, record);
   }
 
-  /** Starts a scan of the records in {@code range}. */
+  /** Starts a scan of the records in {@code range}, without those that a move hides. */
   public final RecordCursor openCursor(RowRange range, ScanOrder order) {
-    return new RecordCursor(this, rows.openCursor(range, order));
+    SlotSet hiddenSlots =
+        getOwnership().moves().isEmpty()
+                || (RowKeys.isWithinOneSlot(range)
+                    && getOwnership().ownsSlot(RowKeys.getSlot(range.start())))
+            ? SlotSet.EMPTY
+            : getOwnership().getHiddenSlots();
+    if (hiddenSlots.isEmpty()) {
+      return new RecordCursor(this, rows.openCursor(range, order));
+    }
+    List<RowRange> parts =
+        SlotRows.listRanges(RowFamily.RECORD, SlotSet.ALL.subtract(hiddenSlots)).stream()
+            .map(part -> part.startAt(range.start()).endBefore(range.end()))
+            .toList();
+    return new RecordCursor(this, new ConcatenatedCursor(rows, parts, order));
   }
 
   final RowReader getRows() {

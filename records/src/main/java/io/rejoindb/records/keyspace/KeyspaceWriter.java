@@ -1,11 +1,15 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowOverlay;
@@ -36,6 +40,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private GroupState groupState;
   private boolean isMigrating;
+  private boolean startsHistory;
+  private volatile SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
@@ -49,13 +55,14 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   /** Creates the writer of a session in {@code history}. */
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
-    this(overlay, tokenPolicy);
-    VersionEpochs.enterHistory(history, overlay, metadata);
+    this(overlay, tokenPolicy, new OwnershipCache());
+    startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
   }
 
-  KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy) {
-    super(overlay, new ReadTime(() -> null));
+  KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy, OwnershipCache ownershipCache) {
+    super(overlay, new ReadTime(() -> null), ownershipCache);
+    this.ownership = ownershipCache.readOwnership(overlay);
     this.overlay = overlay;
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
@@ -120,7 +127,41 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       isMigrating = true;
     }
     groupState = groupState.writeUpdate(requested, overlay);
+
     tokens.applySettings(groupState.settings());
+  }
+
+  /** Returns whether the session's first entry is the first of a recovered or restored history. */
+  public boolean startsHistory() {
+    return startsHistory;
+  }
+
+  /** Returns the ownership in the open entry. Any thread may call it. */
+  @Override
+  public SlotOwnership getOwnership() {
+    return ownership;
+  }
+
+  /** Changes the ownership of {@code changedSlots}, or their move. No rollback may follow. */
+  public void setOwnership(SlotOwnership updated, SlotSet changedSlots) {
+    OwnershipRows.writeOwnership(overlay, updated);
+    ownership = updated;
+    forks.recordChangeOfSlots(changedSlots.toBits());
+    expiryIndex.includeSkippedRows();
+  }
+
+  /**
+   * Sets the slots that the group owns before its first move. Without settings, no row has them.
+   */
+  public void setInitialSlots(List<SlotRange> slots) {
+    if (ownership.revision() == 0) {
+      ownership = SlotOwnership.createInitial(slots);
+    }
+  }
+
+  /** Returns false if no record of a served slot has expired by the logged clock. */
+  public boolean mayHaveExpiredKeys() {
+    return expiryIndex.getEarliestTime() <= metadata.clockMillis;
   }
 
   /** Returns whether rows of an earlier format may be left for {@link #advanceMigration}. */
@@ -229,7 +270,12 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return true;
   }
 
+  /** Is refused during a move, because the moving keys could escape a flush of both groups. */
   public void deleteAllRecords() {
+    if (!ownership.moves().isEmpty()) {
+      throw new CommandException(
+          "NOTAPPLIED this group is moving slots; flush it once the moves have finished");
+    }
     if (metadata.keyCount > 0) {
       overlay.deleteFamily(RowFamily.RECORD);
       overlay.deleteFamily(RowFamily.FIELD);
@@ -251,7 +297,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   /** Returns the first keys that expire by {@code timeMillis}. A lookup deletes an expired key. */
   public List<byte[]> findExpiredKeys(long timeMillis) {
-    return expiryIndex.findExpiredKeys(timeMillis);
+    return expiryIndex.findExpiredKeys(timeMillis, ownership);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.HashSlots;
 import java.nio.ByteBuffer;
 
@@ -43,6 +44,11 @@ public final class RowKeys {
   /** Returns the slot of a record, a field or a chunked field. */
   public static int getSlot(RowKey key) {
     return ByteBuffer.wrap(key.bytes()).getShort(1);
+  }
+
+  static boolean isWithinOneSlot(RowRange range) {
+    return range.start().bytes().length >= RECORD_KEY_OFFSET
+        && range.end().compareTo(forRecord(getSlot(range.start()) + 1, new byte[0])) <= 0;
   }
 
   /** Returns the prefix of the field rows of a hash. */

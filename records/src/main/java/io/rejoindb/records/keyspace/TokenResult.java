@@ -75,7 +75,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
     return pairPaths.isEmpty() ? reply : restorePairs(reply, new ArrayList<>(), pairPaths);
   }
 
-  int getEncodedSize() {
+  public int getEncodedSize() {
     int lengthSize = slot == SlotTag.ABSENT ? Integer.BYTES : Varints.getSize(encodedReply.length);
     return Long.BYTES + SlotTag.getSize(slot) + lengthSize + encodedReply.length;
   }

@@ -166,7 +166,7 @@ public final class TokenTable {
     }
   }
 
-  TokenPolicy getPolicy() {
+  public TokenPolicy getPolicy() {
     return policy;
   }
 

@@ -44,8 +44,11 @@ public final class VersionEpochs {
     return getEpoch(KeyspaceMetadata.decode(row).lastVersion);
   }
 
-  /** Moves {@code metadata} to the versions of {@code history}, unless an earlier leader has. */
-  static void enterHistory(History history, RowOverlay overlay, KeyspaceMetadata metadata) {
+  /**
+   * Moves {@code metadata} to the versions of {@code history}, unless an earlier leader has.
+   * Returns whether it did.
+   */
+  static boolean enterHistory(History history, RowOverlay overlay, KeyspaceMetadata metadata) {
     UUID id = history.id().value();
     byte[] encodedId =
         ByteBuffer.allocate(2 * Long.BYTES)
@@ -53,13 +56,18 @@ public final class VersionEpochs {
             .putLong(id.getLeastSignificantBits())
             .array();
     if (history.epoch() == 0 || Arrays.equals(overlay.getValue(HISTORY_ROW), encodedId)) {
-      return;
+      return false;
     }
-    long epoch = Math.max(history.epoch(), getEpoch(metadata.lastVersion) + 1);
-    long offset = id.getLeastSignificantBits() & OFFSET_MASK;
-    metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;
+    startRange(history.epoch(), id, metadata);
     overlay.putRow(HISTORY_ROW, encodedId);
     overlay.deleteRow(TERM_ROW);
+    return true;
+  }
+
+  static void startRange(int minEpoch, UUID id, KeyspaceMetadata metadata) {
+    long epoch = Math.max(minEpoch, getEpoch(metadata.lastVersion) + 1);
+    long offset = id.getLeastSignificantBits() & OFFSET_MASK;
+    metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The parts of the request path that live as long as one serving session. Thread-safe. */
 final class ActiveSession {
@@ -10,9 +11,9 @@ final class ActiveSession {
 
   private final Map<TaskLoop, ReadBarrier> barriersByLoop = new ConcurrentHashMap<>();
 
-  ActiveSession(SessionContext context) {
+  ActiveSession(SessionContext context, Consumer<WriterHandle> writerListener) {
     this.context = context;
-    executor = new WriteExecutor(context);
+    executor = new WriteExecutor(context, writerListener);
   }
 
   ReadBarrier getReadBarrier(TaskLoop loop) {

@@ -93,7 +93,10 @@ final class ConnectionReads {
           finishTurn(
               session,
               batch,
-              batch.executeOnLoop(cachedRows, session.context.options().maxLoopWorkBytes()));
+              batch.executeOnLoop(
+                  cachedRows,
+                  session.context.ownershipCache(),
+                  session.context.options().maxLoopWorkBytes()));
         }
       }
     }

@@ -1,5 +1,7 @@
 package io.rejoindb.records.serving;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.store.GroupState;
@@ -26,6 +28,7 @@ final class EntryBuilder {
   private final boolean isShadow;
   private final ExecutionListener listener;
   private long lastEntryMillis;
+  private @Nullable Proposal openProposal;
 
   EntryBuilder(
       SessionContext context, WriterState state, WriteScheduler scheduler, ProposalWindow window) {
@@ -35,11 +38,15 @@ final class EntryBuilder {
     isShadow = context.isShadow();
     listener = context.port();
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
-    stager = new ValueStager(state.keyspace().getChunks());
+    stager = new ValueStager(state.keyspace());
     turns = new TurnRunner(context, state, scheduler, fetcher, stager);
     sweeper = new ExpirySweeper(state.keyspace(), scheduler);
     migrator = new FormatMigrator(state.keyspace(), scheduler, context.writerLoop().getNanos());
     lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(context.writerLoop().getNanos());
+  }
+
+  Proposal getOpenProposal() {
+    return requireNonNull(openProposal, "no entry is open");
   }
 
   void releaseAppliedEntries() {
@@ -58,6 +65,7 @@ final class EntryBuilder {
     Proposal proposal = new Proposal();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - lastEntryMillis;
     lastEntryMillis += elapsedMillis;
+    openProposal = proposal;
     state.rows().setStoredRows(storedRows);
     try {
       if (groupState != null) {
@@ -79,6 +87,7 @@ final class EntryBuilder {
       }
       throw failure;
     } finally {
+      openProposal = null;
       state.rows().setStoredRows(null);
     }
   }

@@ -28,7 +28,12 @@ final class ExpirySweeper {
 
   /** Returns the time until {@link #startSweepIfDue} has something to do, unless it is sweeping. */
   long getDelayMillis(AgreedTime time) {
-    return keyspace.getMillisUntilNextExpiry(time) + DELAY_MILLIS;
+    long delayMillis = keyspace.getMillisUntilNextExpiry(time) + DELAY_MILLIS;
+    // A confirmation counts keys. Only a logged clock that is ahead must be swept before it.
+    return keyspace.getOwnership().needsConfirmation()
+            && keyspace.getLoggedClockMillis() <= time.currentMillis()
+        ? Math.max(delayMillis, DELAY_MILLIS)
+        : delayMillis;
   }
 
   /** Must be called within an entry, whose logged clock decides what has expired. */

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.RespVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,12 +50,20 @@ public record ForwardedRequest(
     return Request.exec(queued, null);
   }
 
+  /** A transaction has no slot if one of its commands has no key, but its other commands do. */
+  private int computeSlot(Command command, byte[][] arguments) {
+    int keyIndex = command.getKeyPositions().first();
+    return slot != Request.NO_SLOT || keyIndex == 0
+        ? slot
+        : HashSlots.computeSlot(arguments[keyIndex]);
+  }
+
   private @Nullable Request createRequest(byte[][] arguments) {
     Command command = CommandTable.find(arguments[0]);
     return command != null
             && command.validate(arguments) == null
             && client.role.includes(command.getRequiredRole())
-        ? Request.of(command, arguments, slot)
+        ? Request.of(command, arguments, computeSlot(command, arguments))
         : null;
   }
 }

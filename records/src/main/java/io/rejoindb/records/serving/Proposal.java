@@ -3,12 +3,14 @@ package io.rejoindb.records.serving;
 import io.rejoindb.consensus.model.LogIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One log entry of the write executor, and what waits for it. */
 final class Proposal {
   private final List<Part> parts = new ArrayList<>(2);
   private final List<Runnable> applyActions = new ArrayList<>(2);
+  private final List<Consumer<LogIndex>> commitActions = new ArrayList<>(0);
 
   /** Whether the entry is proposed even if it changes no row. */
   boolean isRequired;
@@ -32,6 +34,16 @@ final class Proposal {
   /** Runs {@code action} on the executor's loop once the entry is applied, or dropped as empty. */
   void addApplyAction(Runnable action) {
     applyActions.add(action);
+  }
+
+  /** Runs {@code action} on the executor's loop once the entry has committed. */
+  void addCommitAction(Consumer<LogIndex> action) {
+    isRequired = true;
+    commitActions.add(action);
+  }
+
+  void runCommitActions(LogIndex index) {
+    commitActions.forEach(action -> action.accept(index));
   }
 
   void runApplyActions() {

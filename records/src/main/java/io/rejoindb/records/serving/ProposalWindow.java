@@ -130,6 +130,7 @@ final class ProposalWindow {
           .execute(() -> {
             proposal.committedIndex = position.index();
             uncommittedCount--;
+            proposal.runCommitActions(position.index());
             onProgress.run();
           });
     }

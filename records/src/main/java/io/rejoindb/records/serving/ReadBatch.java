@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.UnloggedExpiryException;
 import io.rejoindb.records.store.CacheMissException;
@@ -37,10 +38,11 @@ final class ReadBatch extends RequestBatch {
   }
 
   /** Executes requests from {@code cachedRows} until the turn is over, without blocking. */
-  ReadTurn executeOnLoop(MeteredRows cachedRows, long maxRequestWorkBytes) {
+  ReadTurn executeOnLoop(
+      MeteredRows cachedRows, OwnershipCache ownershipCache, long maxRequestWorkBytes) {
     int index = completedCount;
     ReadTurn.NextStep nextStep = ReadTurn.NextStep.LOOP;
-    KeyspaceReader keyspace = new KeyspaceReader(cachedRows, time);
+    KeyspaceReader keyspace = new KeyspaceReader(cachedRows, time, ownershipCache);
     try {
       for (; index < requests.size() && !isTurnOver(cachedRows); index++) {
         cachedRows.limitWork(maxRequestWorkBytes);

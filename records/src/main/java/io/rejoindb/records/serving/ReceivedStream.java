@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.memory.MemoryAccount;
@@ -134,6 +135,12 @@ final class ReceivedStream implements RequestRouter.Connection<ReceivedStream.Ca
   public boolean reserveReplyMemory(Call call) {
     declineUnstartedRequests();
     return false;
+  }
+
+  @Override
+  public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
+    declineUnstartedRequests();
+    return DECLINED;
   }
 
   private boolean isInOtherTerm() {

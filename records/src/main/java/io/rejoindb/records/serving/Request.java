@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
@@ -43,8 +44,8 @@ public final class Request {
     /** Not applied, because this replica does not serve. The request may be submitted again. */
     NOT_LEADER,
     /**
-     * Not applied, because its reply lacked memory or an earlier request was given back. See {@link
-     * #reserveReplyMemory}.
+     * Not applied, because its reply lacked memory, its slot was not served, or an earlier request
+     * was given back. See {@link #reserveReplyMemory}.
      */
     DEFERRED
   }
@@ -58,6 +59,10 @@ public final class Request {
 
   private boolean isLoopTask;
   private @Nullable FeedRequest feedRequest;
+  private boolean hasDryRun = true;
+
+  /** Differs from {@link #slot} in a transaction that also has a command without a key. */
+  private int keySlot;
 
   private @Nullable RequestSequence sequence;
   private long number;
@@ -66,6 +71,7 @@ public final class Request {
   private @Nullable Reply reply;
   private @Nullable ReplyResources resources;
   private long missingReplyBytes;
+  private boolean wasSlotUnavailable;
 
   private @Nullable Outcome outcome;
   private boolean isInFlight;
@@ -76,6 +82,7 @@ public final class Request {
   private Request(RequestBody body, int slot, long sizeBytes) {
     this.body = body;
     this.slot = slot;
+    keySlot = slot;
     this.sizeBytes = sizeBytes;
     isWrite = body.command().isWrite();
   }
@@ -128,16 +135,28 @@ public final class Request {
       sizeBytes += request.sizeBytes;
     }
     List<RequestBody> bodies = queued.stream().map(request -> request.body).toList();
-    return new Request(RequestBody.createTransaction(bodies, watchSet), slot, sizeBytes);
+    Request transaction =
+        new Request(RequestBody.createTransaction(bodies, watchSet), slot, sizeBytes);
+    queued.forEach(each -> transaction.keySlot = Math.max(transaction.keySlot, each.slot));
+    return transaction;
   }
 
   /**
    * Creates a request that runs {@code task} on the executor's loop, and again after a cache miss.
    */
   static Request createLoopTask(Runnable task) {
+    Request request = createPrefetchedTask(_ -> task.run());
+    request.hasDryRun = false;
+    return request;
+  }
+
+  /**
+   * Like {@link #createLoopTask}, for a {@code task} that may also run in a dry run, on a worker.
+   */
+  static Request createPrefetchedTask(Consumer<KeyspaceWriter> task) {
     Command command =
-        Command.createInternal(_ -> {
-          task.run();
+        Command.createInternal(keyspace -> {
+          task.accept(keyspace);
           return Reply.OK;
         });
     Request request = of(command, RequestBody.NO_ARGUMENTS, NO_SLOT);
@@ -213,13 +232,20 @@ public final class Request {
 
   /** Returns the reply for a write that may be in one pipeline with a redirected one, or null. */
   @Nullable Reply findEarlierRedirection() {
-    return isWrite && sequence != null ? sequence.findRedirection(number, slot) : null;
+    return isWrite && sequence != null ? sequence.findRedirection(number, keySlot) : null;
   }
 
   /** Keeps this process from executing the later writes of the request's pipeline. */
   void markRedirected(IntFunction<Reply> replyForSlot) {
     if (isWrite && sequence != null) {
       sequence.markRedirected(replyForSlot);
+    }
+  }
+
+  /** Like {@link #markRedirected}, for the writes to the request's slot alone. */
+  void markSlotRedirected(IntFunction<Reply> replyForSlot) {
+    if (isWrite && sequence != null) {
+      sequence.markSlotRedirected(number, keySlot, replyForSlot);
     }
   }
 
@@ -264,10 +290,13 @@ public final class Request {
    * Returns an action that reads what the request would. It is valid even after {@link #release}.
    */
   Consumer<KeyspaceWriter> createDryRun() {
-    RequestBody dryBody = isLoopTask ? RequestBody.EMPTY : body;
+    RequestBody dryBody = hasDryRun ? body : RequestBody.EMPTY;
     return keyspace -> {
       keyspace.beginRequest(null);
-      dryBody.execute(keyspace);
+      // The rows of a slot that is being imported or dropped are inconsistent.
+      if (isServedUnder(keyspace.getOwnership())) {
+        dryBody.execute(keyspace);
+      }
     };
   }
 
@@ -303,6 +332,23 @@ public final class Request {
     return abandonedReservation != null;
   }
 
+  int getKeySlot() {
+    return keySlot;
+  }
+
+  /** Returns whether the request may be executed in a state with {@code ownership}. */
+  boolean isServedUnder(SlotOwnership ownership) {
+    return slot != NO_SLOT
+        ? ownership.servesSlot(slot)
+        : isLoopTask
+            || (!ownership.hasFrozenSlots() && (keySlot == NO_SLOT || ownership.ownsSlot(keySlot)));
+  }
+
+  /** Returns whether the last {@link #execute} deferred the request because of its slot. */
+  boolean wasSlotUnavailable() {
+    return wasSlotUnavailable;
+  }
+
   boolean isLoopTask() {
     return isLoopTask;
   }
@@ -314,7 +360,13 @@ public final class Request {
   void execute(KeyspaceReader keyspace) {
     reply = findEarlierRefusal();
     keyspace.beginRequest(resources);
-    if (sequence == null || resources == null) {
+    wasSlotUnavailable = reply == null && !isServedUnder(keyspace.getOwnership());
+    if (wasSlotUnavailable) {
+      discardReply();
+      if (sequence != null) {
+        sequence.markDeferred(number);
+      }
+    } else if (sequence == null || resources == null) {
       reply = body.execute(keyspace);
     } else if (reply != null) {
       resources.release();

@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
@@ -45,6 +46,15 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     boolean reserveReplyMemory(E exchange);
 
     /**
+     * Returns the answer to a request for {@code slot}, which this group does not own.
+     *
+     * @param owner the owner as far as this group's log tells, or null if it tells nothing
+     */
+    default Reply redirectToGroup(int slot, @Nullable GroupId owner) {
+      return Reply.error("NOTAPPLIED this group does not own slot " + slot);
+    }
+
+    /**
      * Returns the result of {@link Forwarder#findStream}, if the connection's requests may be
      * forwarded.
      */
@@ -73,6 +83,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private TaskLoop.@Nullable ScheduledTask holdTimer;
   private boolean isHoldOver;
   private boolean isSubmissionPaused;
+  private boolean isSlotPollScheduled;
   private boolean isClosed;
 
   public RequestRouter(
@@ -96,7 +107,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     if (exchange.getRequest().refuseIfBehindRefusal()) {
       return;
     }
-    if (held.isEmpty() && canSubmit()) {
+    if (held.isEmpty() && canSubmit() && isExecutable(exchange)) {
       submit(exchange);
     } else {
       held.add(exchange);
@@ -169,7 +180,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   /** Returns whether no request is unfinished and no callback is due. */
   public boolean isIdle() {
-    return submitted.isEmpty() && held.isEmpty() && !isSubmissionPaused;
+    return submitted.isEmpty() && held.isEmpty() && !isSubmissionPaused && !isSlotPollScheduled;
   }
 
   /** Answers every unfinished request with an error, and ignores the record service from now on. */
@@ -211,18 +222,73 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         && service.findSession() != null;
   }
 
+  private boolean isExecutable(E exchange) {
+    return SlotRoute.findRoute(service.getActiveSession(), exchange.getRequest())
+        instanceof SlotRoute.Execute;
+  }
+
   private void submitHeldRequests() {
-    for (E next; (next = held.peek()) != null; held.remove()) {
+    boolean canRedirect = false;
+    boolean hasTimedOut = false;
+    for (E next; canSubmit() && (next = held.peek()) != null; held.remove()) {
       Request request = next.getRequest();
       if (request.refuseIfBehindRefusal()) {
         continue;
       }
-      if (request.needsReplyMemory() && !connection.reserveReplyMemory(next)) {
-        cancelHoldTimer();
-        return;
+      switch (SlotRoute.findRoute(service.getActiveSession(), request)) {
+        case SlotRoute.Execute _ -> {
+          if (request.needsReplyMemory() && !connection.reserveReplyMemory(next)) {
+            cancelHoldTimer();
+            return;
+          }
+          submit(next);
+        }
+        case SlotRoute.Hold(Reply timeoutError) -> {
+          if (!isHoldOver) {
+            pollSlot();
+            return;
+          }
+          request.completeWithError(timeoutError);
+          hasTimedOut = true;
+        }
+        case SlotRoute.Redirect(GroupId owner) -> {
+          // An earlier request for the slot may yet be refused, which must stop this one.
+          canRedirect = canRedirect || submitted.stream().allMatch(this::isExecutable);
+          if (!canRedirect) {
+            return;
+          }
+          redirectToGroup(next, owner);
+        }
       }
-      submit(next);
     }
+    if (hasTimedOut || submitted.isEmpty()) {
+      cancelHoldTimer();
+    }
+  }
+
+  /**
+   * A freeze lasts a few milliseconds, and concerns few connections, so none is notified of its
+   * end.
+   */
+  private void pollSlot() {
+    startHolding();
+    if (!isSlotPollScheduled) {
+      isSlotPollScheduled = true;
+      loop.scheduleTask(
+          RESUBMIT_DELAY_NANOS,
+          () -> {
+            isSlotPollScheduled = false;
+            onProgress();
+          });
+    }
+  }
+
+  private void redirectToGroup(E exchange, @Nullable GroupId owner) {
+    Reply reply = connection.redirectToGroup(exchange.getRequest().getKeySlot(), owner);
+    if (RequestSequence.isRedirection(reply)) {
+      exchange.getRequest().markSlotRedirected(slot -> connection.redirectToGroup(slot, owner));
+    }
+    answerWithError(exchange, reply);
   }
 
   /** Returns whether no request is held any more. */
@@ -273,7 +339,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       activeStream = null;
     }
     if (submitted.isEmpty() && !rejected.isEmpty()) {
-      boolean isDeferral = rejected.getLast().getRequest().getOutcome() == Request.Outcome.DEFERRED;
+      boolean isDeferral =
+          rejected.getLast().getRequest().getOutcome() == Request.Outcome.DEFERRED
+              && !rejected.getFirst().getRequest().wasSlotUnavailable();
       while (!rejected.isEmpty()) {
         held.addFirst(rejected.removeLast());
       }
@@ -348,14 +416,19 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       if (RequestSequence.isRedirection(error)) {
         request.markRedirected(replyForSlot);
       }
-      if (RequestSequence.isNotApplied(error)) {
-        request.completeWithError(error);
-      } else if (request.hasLocalWatch() && RequestSequence.isRedirection(error)) {
-        // A client would repeat the transaction at the new leader, where it watches nothing.
-        exchange.setReply(Reply.NULL_ARRAY);
-      } else {
-        exchange.setReply(error);
-      }
+      answerWithError(exchange, error);
+    }
+  }
+
+  private void answerWithError(E exchange, Reply error) {
+    Request request = exchange.getRequest();
+    if (RequestSequence.isNotApplied(error)) {
+      request.completeWithError(error);
+    } else if (request.hasLocalWatch() && RequestSequence.isRedirection(error)) {
+      // A client would repeat the transaction at the new leader, where it watches nothing.
+      exchange.setReply(Reply.NULL_ARRAY);
+    } else {
+      exchange.setReply(error);
     }
   }
 

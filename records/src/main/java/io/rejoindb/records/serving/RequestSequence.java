@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryAccount;
 import io.rejoindb.resp.Reply;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ public final class RequestSequence {
 
   /** The last request that may be in one pipeline with that write, or {@code NONE} until known. */
   private long redirectionEndNumber;
+
+  /**
+   * The slots whose writes were redirected to other groups, or null if all writes were redirected.
+   */
+  private @Nullable BitSet redirectedSlots;
 
   private volatile boolean isRefusalARedirection;
 
@@ -67,6 +73,15 @@ public final class RequestSequence {
     return lastNumber;
   }
 
+  /** Appends a write that was redirected to another group before it became a request. */
+  public void addSlotRedirection(int slot, IntFunction<Reply> replyForSlot) {
+    markSlotRedirected(++lastNumber, slot, replyForSlot);
+  }
+
+  public boolean hasOpenRefusal() {
+    return firstRefusedNumber != NONE;
+  }
+
   /** Returns whether {@code number} is at or behind a refusal that has not ended. */
   public boolean isInOpenRefusal(long number) {
     return number >= firstRefusedNumber;
@@ -92,7 +107,18 @@ public final class RequestSequence {
   void markRedirected(IntFunction<Reply> replyForSlot) {
     if (!hasIndependentWrites) {
       redirection = replyForSlot;
+      redirectedSlots = null;
       redirectionEndNumber = NONE;
+    }
+  }
+
+  void markSlotRedirected(long number, int slot, IntFunction<Reply> replyForSlot) {
+    BitSet slots =
+        redirection == null || number > redirectionEndNumber ? new BitSet() : redirectedSlots;
+    if (slots != null) {
+      markRedirected(replyForSlot);
+      slots.set(slot);
+      redirectedSlots = slots;
     }
   }
 
@@ -101,7 +127,10 @@ public final class RequestSequence {
     // A client repeats a redirected write by itself, which must not pass another kind of refusal.
     return redirection == null
             || number > redirectionEndNumber
-            || (findRefusal(number) != null && !isRefusalARedirection)
+            || (findRefusal(number) != null
+                ? !isRefusalARedirection
+                : redirectedSlots != null
+                    && (slot == Request.NO_SLOT || !redirectedSlots.get(slot)))
         ? null
         : redirection.apply(slot);
   }
@@ -134,7 +163,8 @@ public final class RequestSequence {
   }
 
   static boolean isRedirection(Reply reply) {
-    return reply instanceof Reply.SimpleError error && error.code().equals("MOVED");
+    return reply instanceof Reply.SimpleError error
+        && (error.code().equals("MOVED") || error.code().equals("OTHERGROUP"));
   }
 
   public static boolean isNotApplied(Reply reply) {

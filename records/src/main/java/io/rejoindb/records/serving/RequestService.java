@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowStore;
 import io.rejoindb.records.store.SnapshotPin;
@@ -24,6 +25,7 @@ public final class RequestService {
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable ActiveSession activeSession;
+  private Consumer<WriterHandle> writerListener = _ -> {};
 
   /**
    * Creates a service that does not serve yet.
@@ -45,6 +47,11 @@ public final class RequestService {
     this.failureHandler = failureHandler;
   }
 
+  /** Makes later sessions call {@code listener} on the writer's loop, before their first entry. */
+  public synchronized void setWriterListener(Consumer<WriterHandle> listener) {
+    writerListener = listener;
+  }
+
   /** Starts to execute requests under {@code session}. */
   public synchronized void startServing(ServingSession session, RowStore store) {
     store.retainCache();
@@ -62,7 +69,16 @@ public final class RequestService {
     ActiveSession started =
         new ActiveSession(
             new SessionContext(
-                session, options, port, store, applySignal, writerLoop, workers, onFailure));
+                session,
+                options,
+                port,
+                store,
+                applySignal,
+                new OwnershipCache(),
+                writerLoop,
+                workers,
+                onFailure),
+            writerListener);
     activeSession = started;
     started.executor.start();
   }

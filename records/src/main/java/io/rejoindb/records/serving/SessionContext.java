@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowStore;
 import io.rejoindb.records.store.RowView;
@@ -13,6 +14,7 @@ record SessionContext(
     ServingPort port,
     RowStore store,
     ApplySignal applySignal,
+    OwnershipCache ownershipCache,
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {

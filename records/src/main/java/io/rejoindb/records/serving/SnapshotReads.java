@@ -99,7 +99,7 @@ final class SnapshotReads {
             .limitWork(
                 pool == Workers.Pool.LONG_READS ? MeteredRows.NO_LIMIT : MAX_SHORT_WORK_BYTES);
     try {
-      requests.get(index).execute(new KeyspaceReader(rows, time));
+      requests.get(index).execute(new KeyspaceReader(rows, time, context.ownershipCache()));
       if (requests.get(index).isDeferred()) {
         // It will see a later state, so the replies after it must not be kept.
         stopAt(index + 1, ReadTurn.NextStep.LOOP);

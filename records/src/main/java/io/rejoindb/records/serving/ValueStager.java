@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.ChunkWriter;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LargeValue;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ final class ValueStager {
   private static final int MAX_CHUNK_WINDOW = 12;
   private static final long BACKLOG_BYTES_PER_CHUNK = 1 << 20;
 
+  private final KeyspaceWriter keyspace;
   private final ChunkWriter chunks;
   private final SequencedMap<WriteQueue, List<LargeValue>> waitingValues = new LinkedHashMap<>();
   private long waitingBytes;
@@ -27,8 +29,9 @@ final class ValueStager {
   private boolean isComplete;
   private int unappliedChunkCount;
 
-  ValueStager(ChunkWriter chunks) {
-    this.chunks = chunks;
+  ValueStager(KeyspaceWriter keyspace) {
+    this.keyspace = keyspace;
+    chunks = keyspace.getChunks();
   }
 
   boolean isOwner(WriteQueue queue) {
@@ -68,7 +71,10 @@ final class ValueStager {
       var next = requireNonNull(waitingValues.firstEntry());
       owner = next.getKey();
       cancelWait(owner);
-      chunks.beginStaging(next.getValue());
+      chunks.beginStaging(
+          next.getValue().stream()
+              .filter(value -> keyspace.getOwnership().servesSlot(value.slot()))
+              .toList());
     }
     unappliedChunkCount++;
     proposal.addApplyAction(() -> unappliedChunkCount--);

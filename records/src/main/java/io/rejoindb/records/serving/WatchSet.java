@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.CreationLog;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -27,7 +28,7 @@ public final class WatchSet {
 
   private boolean isOverflowed;
 
-  private record WatchedKey(byte[] key, long version, int creationCount) {}
+  private record WatchedKey(byte[] key, long version, int creationCount, long ownershipEpoch) {}
 
   synchronized void addKey(KeyspaceWriter keyspace, byte[] key) {
     long version = keyspace.getVersion(key);
@@ -46,7 +47,11 @@ public final class WatchSet {
       throw new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes");
     }
     WatchedKey watched =
-        new WatchedKey(key, version, keyspace.getCreationLog().getCreationCount(key));
+        new WatchedKey(
+            key,
+            version,
+            keyspace.getCreationLog().getCreationCount(key),
+            keyspace.getOwnership().getEpoch(HashSlots.computeSlot(key)));
     keys.put(ByteBuffer.wrap(key), watched);
     slots.set(HashSlots.computeSlot(key));
     sizeBytes += KEY_OVERHEAD_BYTES + key.length;
@@ -61,7 +66,10 @@ public final class WatchSet {
     return (BitSet) slots.clone();
   }
 
-  /** Returns true also if the session has changed, or if too many keys were to be watched. */
+  /**
+   * Returns true also if the session has changed, if a slot has moved, or if too many keys were to
+   * be watched.
+   */
   synchronized boolean hasChanged(KeyspaceWriter keyspace) {
     if (keyspace.isDryRun()) {
       keys.values().forEach(watched -> keyspace.peekRecord(watched.key));
@@ -71,7 +79,12 @@ public final class WatchSet {
     if (isOverflowed || !currentLog.getSessionIdentity().equals(sessionIdentity)) {
       return true;
     }
+    SlotOwnership ownership = keyspace.getOwnership();
     for (WatchedKey watched : keys.values()) {
+      int slot = HashSlots.computeSlot(watched.key);
+      if (!ownership.servesSlot(slot) || ownership.getEpoch(slot) != watched.ownershipEpoch) {
+        return true;
+      }
       if (keyspace.getVersion(watched.key) != watched.version
           || (watched.version == 0
               && currentLog.getCreationCount(watched.key) != watched.creationCount)) {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowReader;
@@ -26,7 +27,9 @@ final class WriteExecutor {
   private final WriteScheduler scheduler = new WriteScheduler(this::requestPass);
   private final Runnable passTask = this::runPass;
   private final EarliestTimer timer;
+  private final Consumer<WriterHandle> writerListener;
   private volatile boolean isStopped;
+  private volatile @Nullable WriterHandle handle;
 
   /** Null until the store has reached the start of the session and its state has been read. */
   private @Nullable EntryBuilder builder;
@@ -39,14 +42,21 @@ final class WriteExecutor {
 
   private long overdueCheckNanos;
 
-  WriteExecutor(SessionContext context) {
+  WriteExecutor(SessionContext context, Consumer<WriterHandle> writerListener) {
+    this.writerListener = writerListener;
     this.context = context;
     loop = context.writerLoop();
     timer = new EarliestTimer(loop, this::requestPass);
     overdueCheckNanos = loop.getNanos();
   }
 
-  // Any thread may call the next four methods.
+  // Any thread may call the next five methods.
+
+  /** Returns the ownership after all executed requests, or null until the state has been read. */
+  @Nullable SlotOwnership findOwnership() {
+    WriterHandle current = handle;
+    return current == null ? null : current.getKeyspace().getOwnership();
+  }
 
   void start() {
     context
@@ -89,6 +99,11 @@ final class WriteExecutor {
     ProposalWindow window =
         new ProposalWindow(context, state.overlay(), this::onEntryProgress, this::stop);
     builder = new EntryBuilder(context, state, scheduler, window);
+    if (!isStopped) {
+      WriterHandle started = new WriterHandle(context, state.keyspace(), scheduler, builder);
+      writerListener.accept(started);
+      handle = started;
+    }
     requestPass();
   }
 
@@ -110,6 +125,10 @@ final class WriteExecutor {
     if (isStopped) {
       timer.cancel();
       scheduler.listNonEmptyQueues().forEach(this::refuseAtSessionEnd);
+      WriterHandle current = handle;
+      if (current != null) {
+        current.close();
+      }
       return;
     }
     try {

@@ -26,14 +26,7 @@ public record EntryAnnotation(Kind kind, long number, byte[] key) {
     /** The large hash or chunked value with the id {@code number} leaves {@code key}. */
     RENAMED,
     /** The next record enters or leaves the group with its slot, which is no logical change. */
-    TRANSFERRED,
-    /**
-     * A slot range leaves the group in the epoch {@code number}. The key is first(2) last(2)
-     * peer(4).
-     */
-    RELEASED,
-    /** A slot range enters the group. The number and the key are as in {@link #RELEASED}. */
-    ACQUIRED;
+    TRANSFERRED;
 
     @SuppressWarnings("EnumOrdinal")
     byte getCode() {

@@ -141,7 +141,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     for (LogEntry entry : entries) {
       isGroupUpdated |= hasKind(entry, EntryPayload.KIND_GROUP_UPDATE);
     }
-    if (isGroupUpdated) {
+    if (isGroupUpdated && !nextRow.format().equals(appliedRow.format())) {
       // The next start then validates its configuration before it joins the group.
       requestFlush();
     }

@@ -18,7 +18,8 @@ class TokenTableTest {
   private final KeyspaceWriter keyspace =
       new KeyspaceWriter(
           new RowOverlay(new MemoryRowStore(Map.of(), LogIndex.ZERO, () -> false).getLatestRows()),
-          TokenPolicy.DEFAULT);
+          TokenPolicy.DEFAULT,
+          new OwnershipCache());
   private final TokenTable tokens = keyspace.getTokens();
 
   @Test

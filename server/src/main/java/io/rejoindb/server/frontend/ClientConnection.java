@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.serving.ForwardingStream;
 import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.Reply;
@@ -64,7 +65,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     input = new InputQueue(client.memory.input());
     channel.config().setRecvByteBufAllocator(input);
-    reader = new RequestReader(client, input, this::onMemoryAvailable);
+    reader =
+        new RequestReader(
+            client,
+            input,
+            new CommandInterpreter(client, this::hasUnfinishedRequests),
+            this::onMemoryAvailable);
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
     writer =
@@ -152,6 +158,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     writer.encodeReadyReplies(loop.getMetrics());
     return writer.isNext(exchange)
         && exchange.getRequest().reserveReplyMemory(this::onMemoryAvailable);
+  }
+
+  private boolean hasUnfinishedRequests() {
+    return !router.isIdle();
+  }
+
+  @Override
+  public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
+    return GroupRedirects.redirectFromLeader(client, slot, owner);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.command.FeedCommand;
@@ -12,6 +13,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
@@ -23,13 +25,15 @@ final class CommandInterpreter {
 
   private final ClientState client;
   private final Topology topology;
+  private final BooleanSupplier hasUnfinishedRequests;
 
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
   private @Nullable Command lastCommand;
   private int lastCommandIndex;
 
-  CommandInterpreter(ClientState client) {
+  CommandInterpreter(ClientState client, BooleanSupplier hasUnfinishedRequests) {
+    this.hasUnfinishedRequests = hasUnfinishedRequests;
     this.client = client;
     this.topology = client.context.topology();
   }
@@ -130,7 +134,7 @@ final class CommandInterpreter {
     if (command.equals(FeedCommand.COMMAND)) {
       return interpretFeedCommand(arguments, slot);
     }
-    error = findRoutingError(slot);
+    error = findRoutingError(slot, command.isWrite());
     if (error != null) {
       return rejectCommand(error);
     }
@@ -149,7 +153,7 @@ final class CommandInterpreter {
       FeedRequest request = FeedCommand.parseRequest(arguments, topology.getOwnGroup());
       Reply error =
           request.group().equals(topology.getOwnGroup())
-              ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT)
+              ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT, false)
               : GroupRedirects.createOneTimeRedirect(client, slot, request.group());
       return error != null
           ? rejectCommand(error)
@@ -170,7 +174,7 @@ final class CommandInterpreter {
       return rejectWithinTransaction(WATCH);
     }
     int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
-    Reply error = findRoutingError(slot);
+    Reply error = findRoutingError(slot, false);
     return error != null
         ? rejectCommand(error)
         : Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
@@ -191,7 +195,7 @@ final class CommandInterpreter {
         : Errors.createNoPermission(role, command.getName());
   }
 
-  private @Nullable Reply findRoutingError(int slot) {
+  private @Nullable Reply findRoutingError(int slot, boolean isWrite) {
     if (slot == CROSS_SLOT) {
       return Errors.CROSS_SLOT;
     }
@@ -199,9 +203,22 @@ final class CommandInterpreter {
     if (sessionError != null) {
       return sessionError;
     }
-    return slot == Request.NO_SLOT || topology.acceptsSlot(slot)
-        ? null
-        : GroupRedirects.createRedirect(client, slot, topology.getSlotMap().getOwner(slot));
+    if (slot == Request.NO_SLOT || topology.acceptsSlot(slot)) {
+      return null;
+    }
+    // Only the router knows whether an earlier write to a slot that has just left was refused.
+    if (isWrite
+        && topology.hasOwnedSlot(slot)
+        && !client.sequence.hasIndependentWrites()
+        && (hasUnfinishedRequests.getAsBoolean() || client.sequence.hasOpenRefusal())) {
+      return null;
+    }
+    GroupId owner = topology.getSlotMap().getOwner(slot);
+    if (isWrite) {
+      client.sequence.addSlotRedirection(
+          slot, each -> GroupRedirects.redirectFromLeader(client, each, owner));
+    }
+    return GroupRedirects.createRedirect(client, slot, owner);
   }
 
   private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {

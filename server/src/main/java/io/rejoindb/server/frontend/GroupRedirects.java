@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The replies that send a client to another group. */
 final class GroupRedirects {
@@ -17,6 +18,16 @@ final class GroupRedirects {
   static Reply createOneTimeRedirect(ClientState client, int slot, GroupId group) {
     Reply.SimpleError redirect = (Reply.SimpleError) createRedirect(client, slot, group);
     return Reply.error(redirect.message().replaceFirst("^MOVED", "ASK"));
+  }
+
+  /** Gossip may know a later owner than {@code loggedOwner}, or not yet that the slot has left. */
+  static Reply redirectFromLeader(ClientState client, int slot, @Nullable GroupId loggedOwner) {
+    Topology topology = client.context.topology();
+    GroupId hint = topology.getSlotMap().getOwner(Math.max(0, slot));
+    GroupId owner = hint.equals(topology.getOwnGroup()) ? loggedOwner : hint;
+    return owner == null
+        ? Reply.error("NOTAPPLIED no group is known to own slot " + slot + "; run verify")
+        : createRedirect(client, Math.max(0, slot), owner);
   }
 
   /**

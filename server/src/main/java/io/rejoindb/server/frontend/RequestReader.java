@@ -40,11 +40,15 @@ final class RequestReader {
   private int anonymousCommandCount;
 
   /** {@code onMemoryAvailable} runs on any thread, and must schedule a {@link #readExchange}. */
-  RequestReader(ClientState client, InputQueue input, Runnable onMemoryAvailable) {
+  RequestReader(
+      ClientState client,
+      InputQueue input,
+      CommandInterpreter interpreter,
+      Runnable onMemoryAvailable) {
     this.client = client;
     this.input = input;
     this.onMemoryAvailable = onMemoryAvailable;
-    interpreter = new CommandInterpreter(client);
+    this.interpreter = interpreter;
     reservation = client.memory.requests().createReservation();
   }
 

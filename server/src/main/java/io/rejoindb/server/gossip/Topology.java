@@ -139,6 +139,10 @@ public final class Topology {
     return ownership.acceptsSlot(slot) || getSlotMap().getOwner(slot).equals(ownGroup);
   }
 
+  public boolean hasOwnedSlot(int slot) {
+    return ownership.findAssignment(slot) != null;
+  }
+
   public List<GroupId> listGroups() {
     return getGroups(getSlotMap());
   }

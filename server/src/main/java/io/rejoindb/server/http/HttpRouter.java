@@ -143,6 +143,11 @@ final class HttpRouter {
         requireNonNull(node.findRecordService())
             .requestGroupUpdate(update.format(), update.tokenWindowMillis());
       }
+      if (result.accepted() && action instanceof AdminAction.SlotAction slotAction) {
+        result =
+            SlotActions.runAction(
+                requireNonNull(requireNonNull(node.findRecordService()).findMover()), slotAction);
+      }
       outcome = (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
       return HttpResult.ofJson(result);
     } finally {

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.NodeHandle;
@@ -69,8 +70,15 @@ final class NodeInspector {
       return null;
     }
     GroupId group = node.getGroups().getFirst();
+    SlotMover mover = records.findMover();
+    List<SlotsReport.Progress> progress = new ArrayList<>();
+    if (mover != null) {
+      mover
+          .getCopiedBytes()
+          .forEach((id, byteCount) -> progress.add(new SlotsReport.Progress(id, byteCount)));
+    }
     return new SlotsReport(
-        group, node.getView(group).isServing(), records.getOwnership(), List.of());
+        group, node.getView(group).isServing(), records.getOwnership(), progress);
   }
 
   private ProcessConfiguration getConfiguration() {

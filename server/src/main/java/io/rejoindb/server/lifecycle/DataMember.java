@@ -34,6 +34,7 @@ import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.Gossip;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.server.moves.MoveHost;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
@@ -73,6 +74,7 @@ final class DataMember implements Member {
   private final Frontend frontend;
   private final StandbyWarmer warmer;
   private final ForwardingLinks forwardingLinks;
+  private final MoveHost moveHost;
 
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
@@ -108,6 +110,7 @@ final class DataMember implements Member {
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     records.addOwnershipListener(gossip::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
+    moveHost = new MoveHost(node.getEventLoop(), node.getConnector(), topology, records);
     warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =
         new ForwardingLinks(
@@ -178,6 +181,7 @@ final class DataMember implements Member {
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
     latestStorage = storage;
+    moveHost.attachVolume(disk);
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmth();
     gossip.attachVolume(disk, node.getBlockingExecutor());

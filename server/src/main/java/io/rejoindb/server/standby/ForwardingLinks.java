@@ -19,6 +19,7 @@ import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.FrameHandler;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.Purpose;
 import java.util.ArrayList;

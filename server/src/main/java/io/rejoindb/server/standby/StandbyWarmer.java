@@ -11,6 +11,7 @@ import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.transport.Channels;
+import io.rejoindb.server.transport.FrameHandler;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.Purpose;

@@ -11,7 +11,12 @@ public enum Purpose {
   /** A sample of a leader's requests for its standby, as RESP without frames. Since version 2. */
   MIRROR(0),
   /** The requests that a former leader forwards, and their replies. Since version 2. */
-  FORWARDING(256 << 10);
+  FORWARDING(256 << 10),
+  /**
+   * The requests of one group's leader to another's in a slot move, and their replies. Since
+   * version 2.
+   */
+  MOVE(256 << 20);
 
   private final int maxFrameLength;
 

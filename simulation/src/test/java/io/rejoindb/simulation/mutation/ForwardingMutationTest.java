@@ -24,7 +24,7 @@ class ForwardingMutationTest {
           a lost write is redirected ~ ForwardingStream ~ boolean hasWrite = hasUnansweredWrite(); ~ boolean hasWrite = false; ~ RefusedWritesNeverApply|WritesApplyOnce
           a request is forwarded beside a local one ~ RequestRouter ~ submitted.isEmpty() ? connection.findForwardingStream() : activeStream ~ connection.findForwardingStream() ~ Pipelines.*
           a request is executed beside a forwarded one ~ RequestRouter ~ && activeStream == null ~ '' ~ Pipelines.*|RepliesAreLinearizable
-          a watched transaction is forwarded ~ Request ~ watchSet == null && !queuedRequests ~ !queuedRequests ~ WatchedKeysAreUnchanged
+          a watched transaction is forwarded ~ RequestBody ~ watchSet == null && !queuedBodies ~ !queuedBodies ~ WatchedKeysAreUnchanged
           """)
   void handoversGiveAWrongAnswer(
       String description,

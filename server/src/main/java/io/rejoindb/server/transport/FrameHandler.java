@@ -1,17 +1,16 @@
-package io.rejoindb.server.standby;
+package io.rejoindb.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.rejoindb.server.transport.Channels;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Passes each received frame to a consumer, and closes the connection on any failure. */
-final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+public final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final Consumer<ByteBuf> frameConsumer;
 
-  FrameHandler(Consumer<ByteBuf> frameConsumer) {
+  public FrameHandler(Consumer<ByteBuf> frameConsumer) {
     this.frameConsumer = frameConsumer;
   }
 

@@ -1,0 +1,70 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Deletes the hidden rows of one move, which no longer change, and then the move. */
+final class Dropper {
+  private static final long STEP_READ_BYTES = 1 << 20;
+
+  /** Limits a step to about a thousand rows. */
+  private static final long ROW_OVERHEAD_BYTES = 1 << 10;
+
+  private final MoveContext context;
+  private final SlotMove move;
+  private final List<RowRange> ranges;
+
+  private record Page(List<RowBatch.Row> rows, RowKey nextKey) {}
+
+  Dropper(MoveContext context, SlotMove move) {
+    this.context = context;
+    this.move = move;
+    ranges = SlotRows.listRanges(move.slots());
+  }
+
+  /** Takes one step, and pauses for as long as that took. The next waits until it is applied. */
+  void dropRows(RowKey startKey) {
+    long startNanos = context.writer.getNanos();
+    Consumer<RowKey> scheduleNextStep =
+        nextKey -> {
+          if (!nextKey.equals(SlotRows.END_KEY)) {
+            context.writer.scheduleTask(
+                context.writer.getNanos() - startNanos, () -> dropRows(nextKey));
+          }
+        };
+    context.writer.readSnapshot(
+        context.getCommittedIndex(),
+        snapshot -> readPage(snapshot, startKey),
+        page -> context.commitStep(keyspace -> dropPage(keyspace, page), scheduleNextStep));
+  }
+
+  private Page readPage(RowReader snapshot, RowKey startKey) {
+    List<RowBatch.Row> rows = new ArrayList<>();
+    RowKey nextKey =
+        SlotRows.scanRows(
+            snapshot,
+            ranges,
+            startKey,
+            STEP_READ_BYTES,
+            (key, value) -> {
+              rows.add(new RowBatch.Row(key, value));
+              return ROW_OVERHEAD_BYTES + rows.getLast().getSizeBytes();
+            });
+    return new Page(rows, nextKey);
+  }
+
+  private RowKey dropPage(KeyspaceWriter keyspace, Page page) {
+    page.rows.forEach(row -> SlotRows.dropRow(keyspace, row.key(), row.value()));
+    if (page.nextKey.equals(SlotRows.END_KEY)) {
+      SlotTransfers.removeMove(keyspace, move);
+    }
+    return page.nextKey;
+  }
+}

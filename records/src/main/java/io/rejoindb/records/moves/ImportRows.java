@@ -1,0 +1,53 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The rows in which a target keeps the position and the key count of each import. */
+final class ImportRows {
+  private static final char POSITION = 'p';
+  private static final char KEY_COUNT = 'k';
+
+  private ImportRows() {}
+
+  static @Nullable CopyPosition readPosition(KeyspaceWriter keyspace, UUID moveId) {
+    byte[] row = SlotRows.readRow(keyspace, createKey(POSITION, moveId));
+    return row == null ? null : Decoder.decode(ByteBuffer.wrap(row), MoveCodec::readPosition);
+  }
+
+  static void writePosition(KeyspaceWriter keyspace, UUID moveId, CopyPosition position) {
+    SlotRows.insertRow(
+        keyspace, createKey(POSITION, moveId), Encoder.encode(position, MoveCodec::writePosition));
+  }
+
+  static long readKeyCount(KeyspaceWriter keyspace, UUID moveId) {
+    byte[] row = SlotRows.readRow(keyspace, createKey(KEY_COUNT, moveId));
+    return row == null ? 0 : ByteBuffer.wrap(row).getLong();
+  }
+
+  static void writeKeyCount(KeyspaceWriter keyspace, UUID moveId, long keyCount) {
+    SlotRows.insertRow(
+        keyspace, createKey(KEY_COUNT, moveId), Encoder.encode(keyCount, Encoder::writeLong));
+  }
+
+  static void deleteRows(KeyspaceWriter keyspace, UUID moveId) {
+    SlotRows.dropRow(keyspace, createKey(POSITION, moveId), null);
+    SlotRows.dropRow(keyspace, createKey(KEY_COUNT, moveId), null);
+  }
+
+  private static RowKey createKey(char kind, UUID moveId) {
+    return RowKey.of(
+        RowFamily.METADATA
+            .allocateKey(1 + 2 * Long.BYTES)
+            .put((byte) kind)
+            .putLong(moveId.getMostSignificantBits())
+            .putLong(moveId.getLeastSignificantBits()));
+  }
+}

@@ -1,0 +1,91 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+
+/**
+ * The target's steps other than the copy. Each runs in the entry whose commit releases its reply.
+ */
+final class ImportSteps {
+  private ImportSteps() {}
+
+  static MoveReply beginImport(
+      MoveContext context, MoveRequest.Import request, long availableBytes) {
+    KeyspaceWriter keyspace = context.writer.getKeyspace();
+    SlotOwnership ownership = keyspace.getOwnership();
+    SlotMove move = request.move();
+    if (Importer.findImport(keyspace, move.id()) != null) {
+      return Importer.describeImport(keyspace, move.id());
+    }
+    String refusal = context.findRefusal();
+    if (refusal != null) {
+      return new MoveReply.Refused(refusal);
+    }
+    if (ownership.getHighestEpoch(move.slots()) >= move.epoch()
+        || ownership.getOwnedSlots().union(context.claimedSlots).intersects(move.slots())) {
+      return new MoveReply.Refused(
+          "group %s has a conflicting claim to slots %s; run verify"
+              .formatted(context.group, move.slots()));
+    }
+    long windowMillis = keyspace.getTokens().getPolicy().window().toMillis();
+    if (windowMillis < request.tokenWindowMillis()) {
+      return new MoveReply.Refused(
+          "the token window of group %s is %d ms, and the source's is %d ms"
+              .formatted(context.group, windowMillis, request.tokenWindowMillis()));
+    }
+    // Compaction needs room for a second copy.
+    long neededBytes = 2 * request.sizeBytes() + Importer.MIN_AVAILABLE_BYTES;
+    if (availableBytes < neededBytes) {
+      return Importer.createSpaceRefusal(context.group, availableBytes, neededBytes);
+    }
+    // The source repeats the request until the rows of an earlier move are dropped.
+    if (request.isDryRun()
+        || !ownership.listMoves(move.slots()).isEmpty()
+        || ownership.moves().stream().filter(SlotMove::isImport).count()
+            >= SlotMover.MAX_MOVE_COUNT) {
+      return MoveReply.Status.ABSENT;
+    }
+    SlotTransfers.putMove(keyspace, move);
+    return new MoveReply.Importing(null, 0, 0);
+  }
+
+  static MoveReply acquireSlots(KeyspaceWriter keyspace, SlotMove released) {
+    SlotMove move = Importer.findImport(keyspace, released.id());
+    if (move != null
+        && move.step() == SlotMove.Step.READY
+        && move.freezeNumber() == released.freezeNumber()
+        && move.slots().equals(released.slots())) {
+      long keyCount = ImportRows.readKeyCount(keyspace, move.id());
+      SlotTransfers.removeMove(keyspace, move);
+      SlotTransfers.acquireSlots(keyspace, move.slots(), move.epoch(), keyCount);
+    }
+    return keyspace
+            .getOwnership()
+            .selectSlots(assignment -> assignment.epoch() >= released.epoch())
+            .containsAll(released.slots())
+        ? MoveReply.Status.ACQUIRED
+        : Importer.describeImport(keyspace, released.id());
+  }
+
+  static MoveReply discardImport(KeyspaceWriter keyspace, MoveRequest.Discard request) {
+    if (request.position() == null
+        || request.position().equals(ImportRows.readPosition(keyspace, request.moveId()))) {
+      Importer.discardImport(keyspace, request.moveId());
+    }
+    return Importer.describeImport(keyspace, request.moveId());
+  }
+
+  /** Discards the imports whose release a new history of their {@code source} may have lost. */
+  static void discardImportsOfEarlierHistories(KeyspaceWriter keyspace, MoveReply.Report source) {
+    for (SlotMove move : keyspace.getOwnership().moves()) {
+      SlotMove export = source.ownership().findMove(move.id());
+      if (move.peer().equals(source.group())
+          && !move.sourceHistory().equals(source.history())
+          && (export == null || export.isUndecided())
+          && source.ownership().getOwnedSlots().intersects(move.slots())) {
+        Importer.discardImport(keyspace, move.id());
+      }
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.rejoindb.records.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.serving.WriterHandle;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the batches of one import, and asks the source about the move whenever none arrives. */
+final class Importer {
+  /** A target stops an import that would leave less free space than this. */
+  static final long MIN_AVAILABLE_BYTES = 256 << 20;
+
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int ITEMS_PER_TASK = 8;
+
+  private final MoveContext context;
+  private final SlotMove move;
+  private final WriterHandle.TaskQueue queue;
+  private long availableBytes = Long.MAX_VALUE;
+  private boolean hasRecentBatch = true;
+  private boolean isStopped;
+
+  Importer(MoveContext context, SlotMove move) {
+    this.context = context;
+    this.move = move;
+    queue = context.writer.openQueue();
+  }
+
+  /** Returns the import with {@code moveId} in the open entry, or null. */
+  static @Nullable SlotMove findImport(KeyspaceWriter keyspace, UUID moveId) {
+    SlotMove move = keyspace.getOwnership().findMove(moveId);
+    return move != null && move.isImport() ? move : null;
+  }
+
+  static MoveReply describeImport(KeyspaceWriter keyspace, UUID moveId) {
+    SlotMove move = findImport(keyspace, moveId);
+    return move == null
+        ? MoveReply.Status.ABSENT
+        : new MoveReply.Importing(
+            ImportRows.readPosition(keyspace, moveId),
+            move.freezeNumber(),
+            ImportRows.readKeyCount(keyspace, moveId));
+  }
+
+  static void discardImport(KeyspaceWriter keyspace, UUID moveId) {
+    SlotMove move = findImport(keyspace, moveId);
+    if (move != null) {
+      SlotTransfers.putMove(keyspace, move.withStep(SlotMove.Step.DROPPING));
+    }
+  }
+
+  static MoveReply createSpaceRefusal(GroupId group, long availableBytes, long neededBytes) {
+    return new MoveReply.Refused(
+        "the leader of group %s has %d MiB of free space, and the move needs %d MiB"
+            .formatted(group, availableBytes >> 20, neededBytes >> 20));
+  }
+
+  void scheduleCheck() {
+    context.writer.scheduleTask(CHECK_INTERVAL_NANOS, this::checkImport);
+  }
+
+  /** The queued batches must not reach a later import with the same id. */
+  void stop() {
+    isStopped = true;
+  }
+
+  void importBatch(MoveRequest.Copy copy, Consumer<MoveReply> callback) {
+    hasRecentBatch = true;
+    if (availableBytes < MIN_AVAILABLE_BYTES) {
+      callback.accept(createSpaceRefusal(context.group, availableBytes, MIN_AVAILABLE_BYTES));
+      return;
+    }
+    AtomicBoolean isAccepted = new AtomicBoolean();
+    queue.addTask(keyspace -> isAccepted.set(tryBeginBatch(keyspace, copy)));
+    Predicate<KeyspaceWriter> isActive =
+        keyspace ->
+            keyspace.isDryRun()
+                || (isAccepted.get() && !isStopped && findImport(keyspace, move.id()) != null);
+    // Changes and tokens may be repeated, so they need not be in the entry that has the position.
+    addTasks(copy.batch().changedRows(), isActive, this::applyChanges);
+    addTasks(
+        copy.batch().tokens(),
+        isActive,
+        (keyspace, tokens) -> tokens.forEach(keyspace.getTokens()::importResult));
+    context.commitStep(
+        queue,
+        keyspace ->
+            isActive.test(keyspace) ? finishBatch(keyspace, copy) : MoveReply.Status.UNAVAILABLE,
+        // The source paces itself by the time that an apply takes, but a freeze must not wait for
+        // it.
+        reply ->
+            context.writer.runAfterApply(
+                copy.freezeNumber() > 0 ? LogIndex.ZERO : context.getCommittedIndex(),
+                () -> callback.accept(reply)));
+  }
+
+  private <T> void addTasks(
+      List<T> items,
+      Predicate<KeyspaceWriter> isActive,
+      BiConsumer<KeyspaceWriter, List<T>> action) {
+    queue.addPrefetchedTasks(
+        items.stream()
+            .gather(Gatherers.windowFixed(ITEMS_PER_TASK))
+            .<Consumer<KeyspaceWriter>>map(part ->
+                keyspace -> {
+                  if (isActive.test(keyspace)) {
+                    action.accept(keyspace, part);
+                  }
+                })
+            .toList());
+  }
+
+  private boolean tryBeginBatch(KeyspaceWriter keyspace, MoveRequest.Copy copy) {
+    SlotMove current = findImport(keyspace, move.id());
+    if (isStopped
+        || current == null
+        || !Objects.equals(copy.from(), ImportRows.readPosition(keyspace, move.id()))) {
+      return false;
+    }
+    if (current.step() == SlotMove.Step.READY && current.freezeNumber() != copy.freezeNumber()) {
+      SlotTransfers.putMove(keyspace, current.withStep(SlotMove.Step.IMPORTING, 0));
+      context.runAfterCommit(() -> {});
+    }
+    return true;
+  }
+
+  private void applyChanges(KeyspaceWriter keyspace, List<RowBatch.Row> rows) {
+    long addedKeyCount = 0;
+    for (RowBatch.Row row : rows) {
+      addedKeyCount += SlotRows.replaceRow(keyspace, row.key(), row.value());
+    }
+    if (addedKeyCount != 0) {
+      ImportRows.writeKeyCount(
+          keyspace, move.id(), ImportRows.readKeyCount(keyspace, move.id()) + addedKeyCount);
+    }
+  }
+
+  private MoveReply finishBatch(KeyspaceWriter keyspace, MoveRequest.Copy copy) {
+    RowBatch batch = copy.batch();
+    long keyCount = ImportRows.readKeyCount(keyspace, move.id());
+    batch.unreachableRanges().forEach(range -> SlotRows.dropUnreachableRows(keyspace, range));
+    for (RowBatch.Row row : batch.newRows()) {
+      keyCount += SlotRows.insertRow(keyspace, row.key(), requireNonNull(row.value()));
+    }
+    SlotRows.raiseLastVersion(keyspace, batch.lastVersion());
+    ImportRows.writeKeyCount(keyspace, move.id(), keyCount);
+    ImportRows.writePosition(keyspace, move.id(), batch.end());
+    if (copy.freezeNumber() > 0) {
+      SlotTransfers.putMove(keyspace, move.withStep(SlotMove.Step.READY, copy.freezeNumber()));
+    }
+    return new MoveReply.Importing(batch.end(), copy.freezeNumber(), keyCount);
+  }
+
+  private void checkImport() {
+    if (isStopped) {
+      return;
+    }
+    if (hasRecentBatch) {
+      hasRecentBatch = false;
+      context.writer.readSnapshot(
+          LogIndex.ZERO,
+          _ -> context.port.getAvailableBytes(),
+          byteCount -> {
+            availableBytes = byteCount;
+            scheduleCheck();
+          });
+      return;
+    }
+    context.sendRequest(
+        move.peer(),
+        new MoveRequest.Survey(context.createReport()),
+        reply -> {
+          SlotMove current = context.getCommittedOwnership().findMove(move.id());
+          if (!isStopped
+              && current != null
+              && reply instanceof MoveReply.Report source
+              && isAborted(source.ownership())) {
+            context.updateMove(current, keyspace -> discardImport(keyspace, move.id()));
+          }
+          scheduleCheck();
+        });
+  }
+
+  /**
+   * If the source has given the slots to this group, a recovery has undone their acquisition. These
+   * rows are then the only copy.
+   */
+  private boolean isAborted(SlotOwnership source) {
+    return source.findMove(move.id()) == null
+        && !source
+            .selectSlots(assignment ->
+                context.group.equals(assignment.recipient()) && assignment.epoch() == move.epoch())
+            .intersects(move.slots());
+  }
+}

@@ -1,0 +1,191 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.TokenResult;
+import io.rejoindb.records.keyspace.TokenTable;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+
+/**
+ * The encoding of {@link MoveRequest}s and {@link MoveReply}s: a type byte, and then the fields.
+ */
+public final class MoveCodec {
+  private enum RequestType {
+    IMPORT,
+    COPY,
+    ACQUIRE,
+    DISCARD,
+    SURVEY
+  }
+
+  private enum ReplyType {
+    STATUS,
+    IMPORTING,
+    REFUSED,
+    REPORT
+  }
+
+  private MoveCodec() {}
+
+  public static void writeRequest(Encoder out, MoveRequest request) {
+    switch (request) {
+      case MoveRequest.Import start -> {
+        out.writeEnum(RequestType.IMPORT);
+        OwnershipRows.encodeMove(out, start.move());
+        out.writeLong(start.sizeBytes());
+        out.writeLong(start.tokenWindowMillis());
+        out.writeBoolean(start.isDryRun());
+      }
+      case MoveRequest.Copy copy -> {
+        out.writeEnum(RequestType.COPY);
+        out.writeUuid(copy.moveId());
+        out.writeNullable(copy.from(), MoveCodec::writePosition);
+        writeBatch(out, copy.batch());
+        out.writeInt(copy.freezeNumber());
+      }
+      case MoveRequest.Acquire acquire -> {
+        out.writeEnum(RequestType.ACQUIRE);
+        OwnershipRows.encodeMove(out, acquire.move());
+      }
+      case MoveRequest.Discard discard -> {
+        out.writeEnum(RequestType.DISCARD);
+        out.writeUuid(discard.moveId());
+        out.writeNullable(discard.position(), MoveCodec::writePosition);
+      }
+      case MoveRequest.Survey survey -> {
+        out.writeEnum(RequestType.SURVEY);
+        writeReport(out, survey.sender());
+      }
+    }
+  }
+
+  public static MoveRequest readRequest(Decoder in) {
+    return switch (in.readEnum(RequestType.values())) {
+      case IMPORT ->
+          new MoveRequest.Import(
+              OwnershipRows.decodeMove(in), in.readLong(), in.readLong(), in.readBoolean());
+      case COPY ->
+          new MoveRequest.Copy(
+              in.readUuid(), in.readNullable(MoveCodec::readPosition), readBatch(in), in.readInt());
+      case ACQUIRE -> new MoveRequest.Acquire(OwnershipRows.decodeMove(in));
+      case DISCARD ->
+          new MoveRequest.Discard(in.readUuid(), in.readNullable(MoveCodec::readPosition));
+      case SURVEY -> new MoveRequest.Survey(readReport(in));
+    };
+  }
+
+  public static void writeReply(Encoder out, MoveReply reply) {
+    switch (reply) {
+      case MoveReply.Status status -> {
+        out.writeEnum(ReplyType.STATUS);
+        out.writeEnum(status);
+      }
+      case MoveReply.Importing importing -> {
+        out.writeEnum(ReplyType.IMPORTING);
+        out.writeNullable(importing.position(), MoveCodec::writePosition);
+        out.writeInt(importing.readyFreezeNumber());
+        out.writeLong(importing.keyCount());
+      }
+      case MoveReply.Refused refused -> {
+        out.writeEnum(ReplyType.REFUSED);
+        out.writeString(refused.reason());
+      }
+      case MoveReply.Report report -> {
+        out.writeEnum(ReplyType.REPORT);
+        writeReport(out, report);
+      }
+    }
+  }
+
+  public static MoveReply readReply(Decoder in) {
+    return switch (in.readEnum(ReplyType.values())) {
+      case STATUS -> in.readEnum(MoveReply.Status.values());
+      case IMPORTING ->
+          new MoveReply.Importing(
+              in.readNullable(MoveCodec::readPosition), in.readInt(), in.readLong());
+      case REFUSED -> new MoveReply.Refused(in.readString());
+      case REPORT -> readReport(in);
+    };
+  }
+
+  static void writePosition(Encoder out, CopyPosition position) {
+    out.writeUuid(position.history().value());
+    out.writeLong(position.logPosition().term().value());
+    out.writeLong(position.logPosition().index().value());
+    out.writeBytes(position.nextKey().bytes());
+  }
+
+  static CopyPosition readPosition(Decoder in) {
+    return new CopyPosition(
+        new HistoryId(in.readUuid()),
+        new LogPosition(new Term(in.readLong()), new LogIndex(in.readLong())),
+        new RowKey(in.readBytes()));
+  }
+
+  private static void writeBatch(Encoder out, RowBatch batch) {
+    out.writeList(batch.changedRows(), MoveCodec::writeRow);
+    out.writeList(
+        batch.unreachableRanges(),
+        (_, range) -> {
+          out.writeBytes(range.start().bytes());
+          out.writeBytes(range.end().bytes());
+        });
+    out.writeList(
+        batch.tokens(),
+        (_, token) -> {
+          out.writeBytes(token.token());
+          out.writeInt(token.result().slot());
+          out.writeLong(token.result().fingerprint());
+          out.writeBytes(token.result().encodedReply());
+        });
+    out.writeList(batch.newRows(), MoveCodec::writeRow);
+    out.writeLong(batch.lastVersion());
+    writePosition(out, batch.end());
+  }
+
+  private static RowBatch readBatch(Decoder in) {
+    return new RowBatch(
+        in.readList(MoveCodec::readRow),
+        in.readList(_ -> new RowRange(new RowKey(in.readBytes()), new RowKey(in.readBytes()))),
+        in.readList(_ ->
+            new TokenTable.StoredToken(
+                in.readBytes(), new TokenResult(in.readInt(), in.readLong(), in.readBytes()))),
+        in.readList(MoveCodec::readRow),
+        in.readLong(),
+        readPosition(in));
+  }
+
+  private static void writeRow(Encoder out, RowBatch.Row row) {
+    out.writeBytes(row.key().bytes());
+    out.writeNullable(row.value(), Encoder::writeBytes);
+  }
+
+  private static RowBatch.Row readRow(Decoder in) {
+    return new RowBatch.Row(new RowKey(in.readBytes()), in.readNullable(Decoder::readBytes));
+  }
+
+  private static void writeReport(Encoder out, MoveReply.Report report) {
+    out.writeInt(report.group().value());
+    out.writeUuid(report.history().value());
+    OwnershipRows.encodeOwnership(out, report.ownership());
+    out.writeList(report.claimedSlots().ranges(), OwnershipRows::encodeRange);
+    out.writeLong(report.lastVersion());
+  }
+
+  private static MoveReply.Report readReport(Decoder in) {
+    return new MoveReply.Report(
+        new GroupId(in.readInt()),
+        new HistoryId(in.readUuid()),
+        OwnershipRows.decodeOwnership(in),
+        new SlotSet(in.readList(OwnershipRows::decodeRange)),
+        in.readLong());
+  }
+}

@@ -1,0 +1,32 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** What a {@link SlotMover} needs from its host. Any thread may call it. */
+public interface MovePort {
+  /**
+   * Passes {@code request} to {@link SlotMover#handleRequest} of the presumed leader of {@code
+   * group}. Requests may be lost, repeated or reordered, which only costs time.
+   *
+   * @param callback runs once and within a bounded time, on any thread; with {@link
+   *     MoveReply.Status#UNAVAILABLE} if there is no reply
+   */
+  void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback);
+
+  /** Returns all groups of the cluster, as far as this process knows them. */
+  List<GroupId> listGroups();
+
+  UUID drawMoveId();
+
+  /** Returns the free space of this replica's volume. It is called on a worker. */
+  long getAvailableBytes();
+
+  /**
+   * Returns roughly the space that {@code slots} take in this replica. It is called on a worker.
+   */
+  long estimateBytes(SlotSet slots);
+}

@@ -1,0 +1,43 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a group in an entry that it has committed after the request arrived. */
+public sealed interface MoveReply {
+  /** The order is part of the wire format. */
+  enum Status implements MoveReply {
+    /** There is no answer now. The request may or may not have taken effect. */
+    UNAVAILABLE,
+    /** The group neither imports the slots nor has acquired them. */
+    ABSENT,
+    ACQUIRED
+  }
+
+  /**
+   * The state of an import.
+   *
+   * @param readyFreezeNumber the freeze up to which the target has everything, or 0
+   */
+  record Importing(@Nullable CopyPosition position, int readyFreezeNumber, long keyCount)
+      implements MoveReply {}
+
+  /** The target does not take the slots. */
+  record Refused(String reason) implements MoveReply {}
+
+  /**
+   * The slots of {@code group}.
+   *
+   * @param claimedSlots those that its leader is trying to adopt
+   */
+  record Report(
+      GroupId group,
+      HistoryId history,
+      SlotOwnership ownership,
+      SlotSet claimedSlots,
+      long lastVersion)
+      implements MoveReply {}
+}

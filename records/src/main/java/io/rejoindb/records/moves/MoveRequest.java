@@ -1,0 +1,41 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotMove;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from one group's leader to another's. It reports only what the sender has committed.
+ */
+public sealed interface MoveRequest {
+  /**
+   * Creates the target's {@code move} unless it exists, or with {@code isDryRun} only asks whether
+   * it would.
+   *
+   * @param tokenWindowMillis the source's, which the target's must reach
+   */
+  record Import(SlotMove move, long sizeBytes, long tokenWindowMillis, boolean isDryRun)
+      implements MoveRequest {}
+
+  /**
+   * Takes an import from one position to the next. It is ignored at any other position.
+   *
+   * @param from null for an import without rows
+   * @param freezeNumber that of the source's freeze if {@code batch} ends at or after it, or else 0
+   */
+  record Copy(UUID moveId, @Nullable CopyPosition from, RowBatch batch, int freezeNumber)
+      implements MoveRequest {}
+
+  /** Tells the target that the source has released the slots of {@code move}. */
+  record Acquire(SlotMove move) implements MoveRequest {}
+
+  /**
+   * Makes the target delete an import.
+   *
+   * @param position null after an abort; otherwise a position from which the source cannot continue
+   */
+  record Discard(UUID moveId, @Nullable CopyPosition position) implements MoveRequest {}
+
+  /** Asks for a group's committed ownership, and tells it that of the {@code sender}. */
+  record Survey(MoveReply.Report sender) implements MoveRequest {}
+}

@@ -1,0 +1,286 @@
+package io.rejoindb.records.moves;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.serving.WriterHandle;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's moves during one serving session. It gives each committed move its driver, so a new
+ * leader resumes at any step. Confined to the writer's loop.
+ */
+final class MoveSession {
+  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final MoveContext context;
+  private final Map<UUID, Exporter> exporters = new ConcurrentSkipListMap<>();
+  private final Map<UUID, Importer> importers = new TreeMap<>();
+  private final Set<UUID> droppedMoveIds = new TreeSet<>();
+  private @Nullable OwnershipConfirmer confirmer;
+
+  MoveSession(GroupId group, MovePort port, WriterHandle writer) {
+    context = new MoveContext(group, port, writer, this::updateDrivers);
+  }
+
+  /** Must be called before the session's first entry. */
+  void start() {
+    KeyspaceWriter keyspace = context.writer.getKeyspace();
+    if (keyspace.startsHistory()
+        && keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
+        && context.port.listGroups().stream().anyMatch(group -> !group.equals(context.group))) {
+      keyspace.setOwnership(keyspace.getOwnership().withNeedsConfirmation(true), SlotSet.EMPTY);
+      context.writer.openQueue().addTask(_ -> context.runAfterCommit(() -> {}));
+    } else {
+      updateDrivers();
+    }
+  }
+
+  /** Any thread may call it. */
+  Map<UUID, Long> getCopiedBytes() {
+    Map<UUID, Long> bytesByMove = new TreeMap<>();
+    exporters.forEach((id, exporter) -> bytesByMove.put(id, exporter.getCopiedBytes()));
+    return bytesByMove;
+  }
+
+  void handleRequest(MoveRequest request, Consumer<MoveReply> callback) {
+    if (context.writer.getKeyspace().getOwnership().needsConfirmation()
+        && !(request instanceof MoveRequest.Survey)) {
+      callback.accept(MoveReply.Status.UNAVAILABLE);
+      return;
+    }
+    switch (request) {
+      case MoveRequest.Import start ->
+          context.writer.readSnapshot(
+              LogIndex.ZERO,
+              _ -> context.port.getAvailableBytes(),
+              availableBytes ->
+                  context.commitStep(
+                      _ -> ImportSteps.beginImport(context, start, availableBytes), callback));
+      case MoveRequest.Copy copy -> {
+        Importer importer = importers.get(copy.moveId());
+        if (importer == null) {
+          callback.accept(MoveReply.Status.UNAVAILABLE);
+        } else {
+          importer.importBatch(copy, callback);
+        }
+      }
+      case MoveRequest.Acquire(SlotMove move) ->
+          context.commitStep(keyspace -> ImportSteps.acquireSlots(keyspace, move), callback);
+      case MoveRequest.Discard discard ->
+          context.commitStep(keyspace -> ImportSteps.discardImport(keyspace, discard), callback);
+      case MoveRequest.Survey(MoveReply.Report sender) ->
+          context
+              .writer
+              .openQueue()
+              .addTask(keyspace -> {
+                if (sender.ownership().needsConfirmation()) {
+                  ImportSteps.discardImportsOfEarlierHistories(keyspace, sender);
+                  if (confirmer != null) {
+                    confirmer.addReport(sender);
+                  }
+                }
+                context.runAfterCommit(() -> callback.accept(context.createReport()));
+              });
+    }
+  }
+
+  void startMove(SlotSet slots, GroupId target, Consumer<RequestResult> callback) {
+    askTarget(slots, target, context.writer.getNanos() + REQUEST_TIMEOUT_NANOS, callback);
+  }
+
+  void abortMove(UUID moveId, Consumer<RequestResult> callback) {
+    context.commitStep(
+        keyspace -> {
+          SlotMove move = keyspace.getOwnership().findMove(moveId);
+          if (move != null && move.isUndecided()) {
+            Exporter.abortMove(context, move, "an administrator aborted it");
+          }
+          return keyspace.getOwnership().aborts().stream()
+                  .anyMatch(abort -> abort.moveId().equals(moveId))
+              ? RequestResult.accept("move %s is aborted".formatted(moveId))
+              : RequestResult.reject(
+                  "group %s is not the source of move %s, or has released its slots"
+                      .formatted(context.group, moveId));
+        },
+        callback);
+  }
+
+  void claimSlots(
+      SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+    if (confirmer != null && !lostGroups.isEmpty()) {
+      confirmer.startSurvey(lostGroups);
+    }
+    adoptWhenConfirmed(
+        orphanedSlots, lostGroups, context.writer.getNanos() + REQUEST_TIMEOUT_NANOS, callback);
+  }
+
+  private void adoptWhenConfirmed(
+      SlotSet orphanedSlots,
+      List<GroupId> lostGroups,
+      long deadlineNanos,
+      Consumer<RequestResult> callback) {
+    long remainingNanos = deadlineNanos - context.writer.getNanos();
+    String refusal = context.findRefusal();
+    SlotSet owned = context.getCommittedOwnership().getOwnedSlots();
+    if (confirmer != null && remainingNanos > 0) {
+      context.writer.scheduleTask(
+          POLL_INTERVAL_NANOS,
+          () -> adoptWhenConfirmed(orphanedSlots, lostGroups, deadlineNanos, callback));
+    } else if (confirmer != null && !confirmer.listSilentGroups().isEmpty()) {
+      callback.accept(
+          RequestResult.reject(
+              "no leader of groups %s answered".formatted(confirmer.listSilentGroups())));
+    } else if (refusal != null) {
+      callback.accept(RequestResult.reject(refusal));
+    } else if (owned.containsAll(orphanedSlots)) {
+      callback.accept(
+          RequestResult.accept("group %s owns slots %s".formatted(context.group, owned)));
+    } else if (!context.claimedSlots.isEmpty()) {
+      callback.accept(
+          RequestResult.reject(
+              "group %s is already claiming slots %s"
+                  .formatted(context.group, context.claimedSlots)));
+    } else {
+      new SlotAdopter(context, orphanedSlots.subtract(owned), callback)
+          .start(lostGroups, Math.max(0, remainingNanos));
+    }
+  }
+
+  /** Exports the slots only if the target would take them, so that a refusal changes nothing. */
+  private void askTarget(
+      SlotSet slots, GroupId target, long deadlineNanos, Consumer<RequestResult> callback) {
+    SlotOwnership ownership = context.writer.getKeyspace().getOwnership();
+    SlotMove move =
+        new SlotMove(
+            context.port.drawMoveId(),
+            slots,
+            target,
+            context.getHistory(),
+            ownership.getHighestEpoch(slots) + 1,
+            SlotMove.Step.EXPORTING,
+            0);
+    RequestResult earlyResult = findResult(ownership, move);
+    if (earlyResult != null) {
+      context.commitStep(_ -> earlyResult, callback);
+      return;
+    }
+    Consumer<MoveReply> onReply =
+        reply -> {
+          if (reply instanceof MoveReply.Refused(String reason)) {
+            callback.accept(RequestResult.reject(reason));
+          } else if (reply != MoveReply.Status.UNAVAILABLE) {
+            context.commitStep(keyspace -> exportSlots(keyspace, move), callback);
+          } else if (deadlineNanos - context.writer.getNanos() > 0) {
+            context.writer.scheduleTask(
+                POLL_INTERVAL_NANOS, () -> askTarget(slots, target, deadlineNanos, callback));
+          } else {
+            callback.accept(
+                RequestResult.reject(
+                    "group %s is unknown, or has no leader that can import slots"
+                        .formatted(target)));
+          }
+        };
+    Exporter.createImportRequest(
+        context, move, true, request -> context.sendRequest(target, request, onReply));
+  }
+
+  private RequestResult exportSlots(KeyspaceWriter keyspace, SlotMove move) {
+    RequestResult result = findResult(keyspace.getOwnership(), move);
+    if (result == null) {
+      SlotTransfers.putMove(keyspace, move);
+    }
+    return requireNonNullElse(result, RequestResult.accept(move.id().toString()));
+  }
+
+  /** Returns the answer to a request for {@code move}, or null if the move can start. */
+  private @Nullable RequestResult findResult(SlotOwnership ownership, SlotMove move) {
+    String refusal = context.findRefusal();
+    if (refusal != null) {
+      return RequestResult.reject(refusal);
+    }
+    if (move.slots().isEmpty() || move.peer().equals(context.group)) {
+      return RequestResult.reject(
+          "a move needs at least one slot, and a target other than group " + context.group);
+    }
+    List<SlotMove> overlapping = ownership.listMoves(move.slots());
+    if (!overlapping.isEmpty()) {
+      SlotMove other = overlapping.getFirst();
+      return other.isUndecided()
+              && other.slots().equals(move.slots())
+              && other.peer().equals(move.peer())
+          ? RequestResult.accept(other.id().toString())
+          : RequestResult.reject(
+              "slots %s are already in move %s"
+                  .formatted(other.slots().intersect(move.slots()), other.id()));
+    }
+    SlotSet foreignSlots =
+        move.slots()
+            .subtract(
+                ownership.selectSlots(
+                    assignment -> assignment.isOwned() && assignment.epoch() < move.epoch()));
+    if (!foreignSlots.isEmpty()) {
+      return RequestResult.reject(
+          "group %s does not own slots %s".formatted(context.group, foreignSlots));
+    }
+    return ownership.moves().stream().filter(SlotMove::isUndecided).count()
+            < SlotMover.MAX_MOVE_COUNT
+        ? null
+        : RequestResult.reject(
+            "group %s is already the source of %d moves"
+                .formatted(context.group, SlotMover.MAX_MOVE_COUNT));
+  }
+
+  private void updateDrivers() {
+    SlotOwnership ownership = context.getCommittedOwnership();
+    if (ownership.needsConfirmation()) {
+      if (confirmer == null) {
+        confirmer = new OwnershipConfirmer(context);
+        confirmer.startSurvey(List.of());
+      }
+      return;
+    }
+    confirmer = null;
+    Map<UUID, Exporter> endedExporters = new TreeMap<>(exporters);
+    Map<UUID, Importer> endedImporters = new TreeMap<>(importers);
+    droppedMoveIds.removeIf(id -> ownership.findMove(id) == null);
+    for (SlotMove move : ownership.moves()) {
+      if (move.step() == SlotMove.Step.DROPPING) {
+        if (droppedMoveIds.add(move.id())) {
+          new Dropper(context, move).dropRows(SlotRows.START_KEY);
+        }
+      } else if (move.isImport()) {
+        if (endedImporters.remove(move.id()) == null) {
+          importers.computeIfAbsent(move.id(), _ -> new Importer(context, move)).scheduleCheck();
+        }
+      } else if (endedExporters.remove(move.id()) != null) {
+        requireNonNull(exporters.get(move.id())).onCommitted(move);
+      } else {
+        exporters.computeIfAbsent(move.id(), _ -> new Exporter(context, move)).start();
+      }
+    }
+    endedExporters.values().forEach(Exporter::stop);
+    endedImporters.values().forEach(Importer::stop);
+    exporters.keySet().removeAll(endedExporters.keySet());
+    importers.keySet().removeAll(endedImporters.keySet());
+  }
+}

@@ -1,0 +1,219 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of its slots a group keeps after a forced recovery or a restore, either of which
+ * may have undone a release. It releases the others, and so keeps their rows until the owner
+ * confirms.
+ */
+final class OwnershipConfirmer {
+  /** Kept slots get an epoch above those that the lost entries may have spread as hints. */
+  private static final long EPOCH_INCREMENT = 1L << 16;
+
+  private final MoveContext context;
+
+  /** Includes those of groups that were recovered after they had answered. */
+  private final Map<GroupId, MoveReply.Report> unsolicitedReports = new TreeMap<>();
+
+  private @Nullable GroupSurvey survey;
+
+  /** The kinds of evidence that a slot belongs to a group, the strongest last. */
+  private enum Evidence {
+    GIVEN_AWAY,
+    OWNED_UNCONFIRMED,
+    READY,
+    SERVED
+  }
+
+  private record Claim(GroupId group, long epoch, Evidence evidence) {
+    static final Comparator<Claim> ORDER =
+        Comparator.comparing(Claim::evidence)
+            .thenComparingLong(Claim::epoch)
+            .thenComparing(Claim::group);
+
+    static Claim chooseStronger(Claim first, Claim second) {
+      return ORDER.compare(first, second) >= 0 ? first : second;
+    }
+  }
+
+  OwnershipConfirmer(MoveContext context) {
+    this.context = context;
+  }
+
+  void addReport(MoveReply.Report report) {
+    unsolicitedReports.put(report.group(), report);
+  }
+
+  List<GroupId> listSilentGroups() {
+    return survey == null ? List.of() : survey.listSilentGroups();
+  }
+
+  /** Starts over, without asking {@code lostGroups}. */
+  void startSurvey(Collection<GroupId> lostGroups) {
+    if (survey != null) {
+      survey.cancel();
+    }
+    SlotOwnership own = context.getCommittedOwnership();
+    SlotSet slots =
+        own.moves().stream().map(SlotMove::slots).reduce(own.getOwnedSlots(), SlotSet::union);
+    survey = new GroupSurvey(context, slots, lostGroups, this::countYieldedKeys);
+    survey.startRound();
+  }
+
+  private void countYieldedKeys(List<MoveReply.Report> reports) {
+    record KeyCounts(long total, long yielded) {}
+    Map<Claim, SlotSet> yielded = findYieldedSlots(context.getCommittedOwnership(), reports);
+    SlotSet slots = yielded.values().stream().reduce(SlotSet.EMPTY, SlotSet::union);
+    context.writer.readSnapshot(
+        context.getCommittedIndex(),
+        snapshot ->
+            new KeyCounts(SlotRows.readKeyCount(snapshot), SlotRows.countRecords(snapshot, slots)),
+        counts ->
+            context
+                .writer
+                .openQueue()
+                .addTask(keyspace -> {
+                  if (!keyspace.getOwnership().needsConfirmation()) {
+                    return;
+                  }
+                  if ((slots.isEmpty() || keyspace.getKeyCount() == counts.total)
+                      && yielded.equals(findYieldedSlots(keyspace.getOwnership(), reports))) {
+                    SlotRows.addKeyCount(keyspace, -counts.yielded);
+                    confirmSlots(keyspace, yielded, reports);
+                  } else {
+                    context.runAfterCommit(() -> countYieldedKeys(reports));
+                  }
+                }));
+  }
+
+  private void confirmSlots(
+      KeyspaceWriter keyspace, Map<Claim, SlotSet> yielded, List<MoveReply.Report> reports) {
+    for (SlotMove move : keyspace.getOwnership().moves()) {
+      if (move.isUndecided()) {
+        Exporter.abortMove(
+            context, move, "group %s has started a new history".formatted(context.group));
+      } else if (reports.stream().anyMatch(report -> supersedesImport(report, move))) {
+        Importer.discardImport(keyspace, move.id());
+      }
+    }
+    yielded.forEach((claim, slots) ->
+        SlotTransfers.releaseSlots(
+            keyspace,
+            new SlotMove(
+                context.port.drawMoveId(),
+                slots,
+                claim.group,
+                context.getHistory(),
+                claim.epoch,
+                SlotMove.Step.RELEASED,
+                0),
+            0));
+    SlotOwnership own = keyspace.getOwnership();
+    SlotSet kept = own.getOwnedSlots();
+    keyspace.setOwnership(
+        own.assignSlots(kept, findHighestEpoch(own, reports, kept) + EPOCH_INCREMENT, null)
+            .withNeedsConfirmation(false),
+        kept);
+    // Another group may have issued versions for these slots in a part of history that is lost
+    // here.
+    reports.stream()
+        .filter(report -> report.ownership().getHighestEpoch(kept) >= 0)
+        .forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
+    context.runAfterCommit(() -> {});
+  }
+
+  static long findHighestEpoch(SlotOwnership own, List<MoveReply.Report> reports, SlotSet slots) {
+    return reports.stream()
+        .mapToLong(report -> report.ownership().getHighestEpoch(slots))
+        .reduce(own.getHighestEpoch(slots), Math::max);
+  }
+
+  private static boolean supersedesImport(MoveReply.Report report, SlotMove move) {
+    SlotOwnership other = report.ownership();
+    return other.getHighestEpoch(move.slots()) > move.epoch()
+        || (!report.group().equals(move.peer())
+            && !other.needsConfirmation()
+            && other.getOwnedSlots().union(report.claimedSlots()).intersects(move.slots()));
+  }
+
+  /** Returns the slots of {@code own} to which another group has the stronger claim. */
+  private Map<Claim, SlotSet> findYieldedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
+    Map<Integer, Claim> claimsBySlot = new TreeMap<>();
+    BiConsumer<SlotRange, Claim> addClaim =
+        (range, claim) -> {
+          for (int slot = range.first(); slot <= range.last(); slot++) {
+            if (own.ownsSlot(slot) && outranksOwner(claim, own.getEpoch(slot))) {
+              claimsBySlot.merge(slot, claim, Claim::chooseStronger);
+            }
+          }
+        };
+    Stream.concat(reports.stream(), unsolicitedReports.values().stream())
+        .forEach(report -> visitClaims(report, addClaim));
+    Map<Claim, List<SlotRange>> rangesByClaim = new TreeMap<>(Claim.ORDER);
+    claimsBySlot.forEach((slot, claim) ->
+        rangesByClaim
+            .computeIfAbsent(claim, _ -> new ArrayList<>())
+            .add(new SlotRange(slot, slot)));
+    Map<Claim, SlotSet> yielded = new LinkedHashMap<>();
+    rangesByClaim.forEach((claim, ranges) -> yielded.put(claim, new SlotSet(ranges)));
+    yielded.keySet().removeIf(claim -> claim.group.equals(context.group));
+    return yielded;
+  }
+
+  /** Two unconfirmed owners compare the same values, so exactly one of them yields. */
+  private boolean outranksOwner(Claim claim, long ownEpoch) {
+    return switch (claim.evidence) {
+      case SERVED, READY -> true;
+      case OWNED_UNCONFIRMED ->
+          Claim.ORDER.compare(claim, new Claim(context.group, ownEpoch, claim.evidence)) > 0;
+      case GIVEN_AWAY -> claim.epoch > ownEpoch;
+    };
+  }
+
+  private static void visitClaims(MoveReply.Report report, BiConsumer<SlotRange, Claim> visitor) {
+    boolean isConfirmed = !report.ownership().needsConfirmation();
+    for (SlotAssignment assignment : report.ownership().assignments()) {
+      GroupId recipient = assignment.recipient();
+      visitor.accept(
+          assignment.slots(),
+          recipient != null
+              ? new Claim(recipient, assignment.epoch(), Evidence.GIVEN_AWAY)
+              : new Claim(
+                  report.group(),
+                  assignment.epoch(),
+                  isConfirmed ? Evidence.SERVED : Evidence.OWNED_UNCONFIRMED));
+    }
+    for (SlotMove move : report.ownership().moves()) {
+      if (isConfirmed && move.step() == SlotMove.Step.READY) {
+        move.slots()
+            .ranges()
+            .forEach(range ->
+                visitor.accept(range, new Claim(report.group(), move.epoch(), Evidence.READY)));
+      }
+    }
+    report
+        .claimedSlots()
+        .ranges()
+        .forEach(range ->
+            visitor.accept(
+                range, new Claim(report.group(), SlotAdopter.EPOCH_INCREMENT, Evidence.READY)));
+  }
+}

@@ -1,0 +1,130 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.port.EntryQueryResult;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.TokenTable;
+import io.rejoindb.records.store.EntryAnnotation;
+import io.rejoindb.records.store.EntryPayload;
+import io.rejoindb.records.store.EntryVisitor;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one {@link RowBatch} of committed entries and a snapshot. It runs on a worker. */
+final class RowBatchReader implements EntryVisitor {
+  /** The new rows of a batch are one entry of the target, which delays the requests behind it. */
+  private static final long MIN_SCAN_BYTES = 128 << 10;
+
+  private static final long MAX_SCAN_BYTES = 512 << 10;
+
+  /** A row or a token costs the target about as much as this many further bytes. */
+  private static final int ROW_OVERHEAD_BYTES = 128;
+
+  /** Most token rows belong to other slots, and skipping them costs only the source. */
+  private static final int TOKEN_ROW_DISCOUNT = 8;
+
+  private final SlotSet slots;
+  private final RowKey startKey;
+  private final Map<RowKey, RowBatch.Row> changedRows = new LinkedHashMap<>();
+  private final List<RowRange> unreachableRanges = new ArrayList<>();
+  private final List<TokenTable.StoredToken> tokens = new ArrayList<>();
+  private final List<RowBatch.Row> newRows = new ArrayList<>();
+  private long lastVersion;
+
+  RowBatchReader(SlotSet slots, @Nullable CopyPosition from) {
+    this.slots = slots;
+    startKey = from == null ? SlotRows.START_KEY : from.nextKey();
+  }
+
+  /**
+   * Returns the batch that ends with the last of {@code entries}.
+   *
+   * @param snapshot must include those entries if the batch {@code advancesScan}
+   */
+  RowBatch readBatch(
+      HistoryId history,
+      EntryQueryResult.Entries entries,
+      RowReader snapshot,
+      boolean advancesScan) {
+    for (LogEntry entry : entries.entries()) {
+      if (entry instanceof DataEntry data) {
+        try {
+          EntryPayload.visitContent(data.payload(), this);
+        } catch (IOException failure) {
+          throw new UncheckedIOException(failure);
+        }
+      }
+    }
+    RowKey nextKey = startKey;
+    if (advancesScan) {
+      List<RowRange> ranges = new ArrayList<>(SlotRows.listRanges(slots));
+      ranges.add(RowFamily.TOKEN.getRange());
+      long changedBytes = changedRows.values().stream().mapToLong(RowBatch.Row::getSizeBytes).sum();
+      nextKey =
+          SlotRows.scanRows(
+              snapshot,
+              ranges,
+              startKey,
+              Math.clamp(changedBytes, MIN_SCAN_BYTES, MAX_SCAN_BYTES),
+              this::addScannedRow);
+    }
+    return new RowBatch(
+        List.copyOf(changedRows.values()),
+        unreachableRanges,
+        tokens,
+        newRows,
+        Math.max(lastVersion, SlotRows.readLastVersion(snapshot)),
+        new CopyPosition(history, entries.getLastPosition(), nextKey));
+  }
+
+  @Override
+  public void visitAnnotation(EntryAnnotation annotation) {}
+
+  @Override
+  public void visitRow(RowKey key, byte @Nullable [] value) {
+    lastVersion = Math.max(lastVersion, SlotRows.decodeLastVersion(key, value));
+    if (key.compareTo(startKey) >= 0) {
+      return;
+    }
+    if (isTokenRow(key) && value != null) {
+      tokens.addAll(SlotRows.listTokens(key, value, slots));
+    } else if (SlotRows.isRowOf(slots, key)) {
+      changedRows.put(key, new RowBatch.Row(key, value));
+    }
+  }
+
+  /** No family is deleted while the group has a move. */
+  @Override
+  public void visitDeletedRange(RowRange range) {
+    if (SlotRows.isRowOf(slots, range.start())) {
+      unreachableRanges.add(range);
+    }
+  }
+
+  private static boolean isTokenRow(RowKey key) {
+    return key.bytes()[0] == RowFamily.TOKEN.getPrefix();
+  }
+
+  private long addScannedRow(RowKey key, byte[] value) {
+    if (!isTokenRow(key)) {
+      newRows.add(new RowBatch.Row(key, value));
+      return ROW_OVERHEAD_BYTES + newRows.getLast().getSizeBytes();
+    }
+    List<TokenTable.StoredToken> found = SlotRows.listTokens(key, value, slots);
+    tokens.addAll(found);
+    return (ROW_OVERHEAD_BYTES + value.length) / TOKEN_ROW_DISCOUNT
+        + (long) found.size() * ROW_OVERHEAD_BYTES;
+  }
+}

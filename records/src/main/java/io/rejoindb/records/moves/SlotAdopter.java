@@ -1,0 +1,137 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a group the owner of orphaned slots, with any complete rows of them that it still hides.
+ */
+final class SlotAdopter {
+  /** Adopted slots get an epoch above those that a lost group may have spread as hints. */
+  static final long EPOCH_INCREMENT = 1L << 32;
+
+  private final MoveContext context;
+  private final SlotSet slots;
+  private final Consumer<RequestResult> callback;
+
+  SlotAdopter(MoveContext context, SlotSet slots, Consumer<RequestResult> callback) {
+    this.context = context;
+    this.slots = slots;
+    this.callback = callback;
+  }
+
+  /**
+   * Of two groups that claim a slot at once, at least one finds the other's claim in its survey.
+   */
+  void start(List<GroupId> lostGroups, long timeoutNanos) {
+    context.claimedSlots = slots;
+    GroupSurvey survey = new GroupSurvey(context, slots, lostGroups, this::countKeys);
+    survey.startRound();
+    context.writer.scheduleTask(
+        timeoutNanos,
+        () -> {
+          if (!survey.listSilentGroups().isEmpty()) {
+            survey.cancel();
+            finish(
+                RequestResult.reject(
+                    "no leader of groups %s answered".formatted(survey.listSilentGroups())));
+          }
+        });
+  }
+
+  private void countKeys(List<MoveReply.Report> reports) {
+    List<SlotMove> moves = context.getCommittedOwnership().listMoves(slots);
+    context.writer.readSnapshot(
+        context.getCommittedIndex(),
+        snapshot -> SlotRows.countRecords(snapshot, slots),
+        keyCount ->
+            context.commitStep(
+                keyspace -> adoptSlots(keyspace, reports, moves, keyCount), this::finish));
+  }
+
+  private RequestResult adoptSlots(
+      KeyspaceWriter keyspace,
+      List<MoveReply.Report> reports,
+      List<SlotMove> moves,
+      long keyCount) {
+    SlotOwnership own = keyspace.getOwnership();
+    if (own.getOwnedSlots().intersects(slots) || !own.listMoves(slots).equals(moves)) {
+      return RequestResult.reject(
+          "group %s owns or is moving some of slots %s".formatted(context.group, slots));
+    }
+    for (MoveReply.Report report : reports) {
+      String conflict = findConflict(report, moves);
+      if (conflict != null) {
+        return RequestResult.reject("group %s %s".formatted(report.group(), conflict));
+      }
+    }
+    List<SlotMove> incomplete = moves.stream().filter(move -> !hasAllRows(move)).toList();
+    if (!incomplete.isEmpty()) {
+      incomplete.forEach(move -> Importer.discardImport(keyspace, move.id()));
+      return RequestResult.reject(
+          "group %s is deleting an incomplete copy of the slots; run again"
+              .formatted(context.group));
+    }
+    for (SlotMove move : moves) {
+      SlotTransfers.removeMove(keyspace, move);
+      SlotSet rest = move.slots().subtract(slots);
+      if (!rest.isEmpty()) {
+        SlotTransfers.putMove(
+            keyspace,
+            new SlotMove(
+                move.id(),
+                rest,
+                move.peer(),
+                move.sourceHistory(),
+                move.epoch(),
+                move.step(),
+                move.freezeNumber()));
+      }
+    }
+    long epoch =
+        Math.max(0, OwnershipConfirmer.findHighestEpoch(own, reports, slots)) + EPOCH_INCREMENT;
+    SlotTransfers.acquireSlots(keyspace, slots, epoch, keyCount);
+    reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
+    SlotRows.startVersionRange(keyspace, context.port.drawMoveId());
+    return RequestResult.accept(
+        "group %s owns slots %s, with %d keys".formatted(context.group, slots, keyCount));
+  }
+
+  private @Nullable String findConflict(MoveReply.Report report, List<SlotMove> ownMoves) {
+    SlotSet owned =
+        report.ownership().getOwnedSlots().union(report.claimedSlots()).intersect(slots);
+    if (!owned.isEmpty()) {
+      return "owns or claims slots " + owned;
+    }
+    for (SlotMove move : report.ownership().listMoves(slots)) {
+      SlotSet ownCopies =
+          ownMoves.stream()
+              .filter(own -> hasAllRows(own) && !own.id().equals(move.id()))
+              .map(SlotMove::slots)
+              .reduce(SlotSet.EMPTY, SlotSet::union);
+      SlotSet shared = move.slots().intersect(slots);
+      if (move.isImport()
+          || (move.step() == SlotMove.Step.RELEASED && !ownCopies.containsAll(shared))) {
+        return "has rows of slots %s; wait for their move, or claim them there".formatted(shared);
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasAllRows(SlotMove move) {
+    return move.step() == SlotMove.Step.RELEASED || move.step() == SlotMove.Step.READY;
+  }
+
+  private void finish(RequestResult result) {
+    context.claimedSlots = SlotSet.EMPTY;
+    callback.accept(result);
+  }
+}

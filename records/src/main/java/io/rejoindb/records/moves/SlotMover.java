@@ -1,0 +1,123 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.records.serving.WriterHandle;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in the moves of its group, which it drives while it leads. Any thread may call
+ * it. Each callback runs once, on any thread, and at the latest when the serving session ends.
+ */
+public final class SlotMover {
+  /** The most exports, and the most imports, that a group copies at once. */
+  static final int MAX_MOVE_COUNT = 32;
+
+  /** The action may have been committed. Repeating it is safe. */
+  public static final RequestResult NOT_LEADER =
+      RequestResult.reject("the leader has changed; run again");
+
+  private final Set<Runnable> pendingFailures = Collections.synchronizedSet(new LinkedHashSet<>());
+  private volatile @Nullable MoveSession session;
+
+  /** Must be created before the first session of {@code service}. */
+  public SlotMover(
+      RequestService service, GroupId group, List<SlotRange> initialSlots, MovePort port) {
+    service.setWriterListener(writer -> {
+      writer.getKeyspace().setInitialSlots(initialSlots);
+      MoveSession started = new MoveSession(group, port, writer);
+      writer.setCloseListener(() -> List.copyOf(pendingFailures).forEach(Runnable::run));
+      started.start();
+      session = started;
+    });
+  }
+
+  /** Answers the leader of another group. */
+  public void handleRequest(MoveRequest request, Consumer<MoveReply> callback) {
+    callSession(
+        (current, reply) -> current.handleRequest(request, reply),
+        callback,
+        MoveReply.Status.UNAVAILABLE);
+  }
+
+  /** Starts a move from this group, unless the same one runs. The result's detail is its id. */
+  public void startMove(SlotSet slots, GroupId target, Consumer<RequestResult> callback) {
+    runAction((current, reply) -> current.startMove(slots, target, reply), callback);
+  }
+
+  /** Aborts a move from this group, unless its slots have been released. */
+  public void abortMove(UUID moveId, Consumer<RequestResult> callback) {
+    runAction((current, reply) -> current.abortMove(moveId, reply), callback);
+  }
+
+  /**
+   * Confirms the slots of a new history and adopts {@code orphanedSlots}, without asking {@code
+   * lostGroups}.
+   */
+  public void claimSlots(
+      SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+    runAction((current, reply) -> current.claimSlots(orphanedSlots, lostGroups, reply), callback);
+  }
+
+  /** Returns the bytes that this leader has copied in each of its exports. */
+  public Map<UUID, Long> getCopiedBytes() {
+    MoveSession current = session;
+    return current == null || current.context.writer.isClosed()
+        ? Map.of()
+        : current.getCopiedBytes();
+  }
+
+  /** Withholds the result until this replica has applied it, so that its next status shows it. */
+  private void runAction(
+      BiConsumer<MoveSession, Consumer<RequestResult>> action, Consumer<RequestResult> callback) {
+    callSession(
+        (current, reply) ->
+            action.accept(
+                current,
+                result ->
+                    current.context.writer.runAfterApply(
+                        current.context.getCommittedIndex(), () -> reply.accept(result))),
+        callback,
+        NOT_LEADER);
+  }
+
+  private <T> void callSession(
+      BiConsumer<MoveSession, Consumer<T>> call, Consumer<T> callback, T failure) {
+    MoveSession current = session;
+    if (current == null) {
+      callback.accept(failure);
+      return;
+    }
+    WriterHandle writer = current.context.writer;
+    Runnable failIfClosed =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (writer.isClosed() && pendingFailures.remove(this)) {
+              callback.accept(failure);
+            }
+          }
+        };
+    pendingFailures.add(failIfClosed);
+    writer.execute(() ->
+        call.accept(
+            current,
+            result -> {
+              if (pendingFailures.remove(failIfClosed)) {
+                callback.accept(result);
+              }
+            }));
+    failIfClosed.run();
+  }
+}

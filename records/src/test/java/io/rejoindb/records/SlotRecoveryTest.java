@@ -1,0 +1,139 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.SlotMoveTest.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.records.store.RowFamily;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Forced recoveries that undo steps of a move. */
+class SlotRecoveryTest {
+  private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+
+  private final SteppedCluster cluster =
+      new SteppedCluster(3, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  private final Group source = cluster.groups.get(0);
+  private final Group target = cluster.groups.get(1);
+  private final Group third = cluster.groups.get(2);
+  private final int initialEntryCount;
+
+  SlotRecoveryTest() {
+    source.replica.start("SET {t} old", "SET {s} kept");
+    initialEntryCount = source.replica.log.size();
+  }
+
+  @Test
+  void sourceThatLostAWholeMoveServesNothingUntilItHasYieldedTheSlots() {
+    source.moveSlots(SLOTS, target);
+    target.moveSlots(SLOTS, third);
+    cluster.isHeld = message -> message.target().equals(third.id);
+    source.forceRecover(initialEntryCount);
+    assertThat(source.call("GET {t}")).contains("NOTAPPLIED this group was recovered");
+    source.replica.restartSession();
+    assertThat(source.call("SET {t} v")).contains("NOTAPPLIED this group was recovered");
+    assertRefused(source.claimSlots(SlotSet.EMPTY), "no leader of groups [2] answered");
+
+    cluster.isHeld = _ -> false;
+    assertThat(source.call("GET {t}")).endsWith("MOVED 2");
+    assertThat(source.call("DBSIZE")).isEqualTo("1");
+    cluster.finishMoves();
+    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+    third.moveSlots(SLOTS, source);
+  }
+
+  @Test
+  void confirmationCancelsAReleaseThatTheTargetHasNotSeen() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    source.forceRecover(source.replica.log.size() - 1);
+    assertThat(source.call("GET {t}")).isEqualTo("old");
+
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    assertThat(target.getOwnership().assignments()).isEmpty();
+  }
+
+  @Test
+  void releaseThatSurvivesTheRecoveryOfBothGroupsCompletes() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    cluster.messages.clear();
+    cluster.isHeld = _ -> false;
+    cluster.groups.forEach(group -> group.forceRecover(group.replica.log.size()));
+
+    assertThat(target.call("GET {t}")).isEqualTo("old");
+    assertThat(source.call("GET {t}")).endsWith("MOVED 1");
+  }
+
+  @Test
+  void ofTwoRecoveredOwnersTheLaterOneKeepsTheSlots() {
+    source.moveSlots(SLOTS, target);
+    target.call("SET {t} new");
+    source.forceRecover(initialEntryCount);
+    target.forceRecover(target.replica.log.size());
+
+    assertThat(source.call("GET {t}")).endsWith("MOVED 1");
+    assertThat(target.call("GET {t}")).isEqualTo("new");
+  }
+
+  @Test
+  void targetThatLostItsAcquisitionKeepsTheRowsForAnAdoption() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    int readyEntryCount = target.replica.log.size();
+    assertRefused(third.claimSlots(SLOTS), "has rows of slots");
+    assertRefused(source.claimSlots(SLOTS), "group 1 has rows of slots");
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    assertRefused(third.claimSlots(SLOTS), "group 1 owns or claims slots");
+
+    target.forceRecover(readyEntryCount);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(
+            SlotCoverage.compute(
+                    Map.of(source.id, source.getOwnership(), target.id, target.getOwnership()))
+                .orphaned())
+        .isEqualTo(SLOTS);
+    assertRefused(third.claimSlots(SLOTS), "group 1 has rows of slots");
+    assertThat(target.claimSlots(SLOTS).detail()).endsWith("with 1 keys");
+    assertThat(target.call("GET {t}")).isEqualTo("old");
+    assertThat(target.call("DBSIZE")).isEqualTo("1");
+  }
+
+  @Test
+  void twoGroupsCannotAdoptTheSameSlots() {
+    int emptyEntryCount = target.replica.log.size();
+    source.moveSlots(SLOTS, target);
+    target.forceRecover(emptyEntryCount);
+    cluster.finishMoves();
+
+    List<RequestResult> results = new ArrayList<>();
+    Stream.of(source, third)
+        .forEach(group -> group.mover.claimSlots(SLOTS, List.of(), results::add));
+    cluster.runUntil(() -> results.size() == 2);
+    assertThat(results).filteredOn(RequestResult::accepted).hasSizeLessThan(2);
+  }
+
+  @Test
+  void administratorConfirmsWithoutALostGroupAndAdoptsItsSlots() {
+    source.moveSlots(SLOTS, target);
+    target.call("SET {t} new");
+    long lostVersion = Long.parseLong(target.call("RJ.VERSION {t}"));
+    cluster.isHeld = message -> message.target().equals(target.id);
+    source.forceRecover(source.replica.log.size());
+
+    assertThat(source.claimSlots(SlotSet.EMPTY, target.id).accepted()).isTrue();
+    assertThat(source.call("GET {s}")).isEqualTo("kept");
+    assertThat(third.claimSlots(SLOTS, target.id).detail()).endsWith("with 0 keys");
+    third.call("SET {t} again");
+    assertThat(Long.parseLong(third.call("RJ.VERSION {t}"))).isGreaterThan(lostVersion);
+  }
+}

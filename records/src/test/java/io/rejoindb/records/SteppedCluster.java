@@ -1,0 +1,257 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.moves.MoveCodec;
+import io.rejoindb.records.moves.MovePort;
+import io.rejoindb.records.moves.MoveReply;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.moves.SlotMover;
+import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowView;
+import io.rejoindb.resp.HashSlots;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Groups of one {@link SteppedReplica} each, and the messages between them. Group 0 starts with all
+ * slots.
+ */
+final class SteppedCluster {
+  final List<Group> groups = new ArrayList<>();
+  final List<Message> messages = new ArrayList<>();
+  final Random random;
+  Predicate<Message> isHeld = _ -> false;
+
+  /**
+   * The probability that a request or its reply is lost, and that a request is repeated much later.
+   */
+  double faultRate;
+
+  private final long maxLoopWorkBytes;
+  private final List<Message> duplicates = new ArrayList<>();
+
+  record Message(GroupId target, MoveRequest request, Consumer<MoveReply> callback) {}
+
+  final class Group implements MovePort {
+    final GroupId id;
+    private final List<SlotRange> initialSlots;
+    SteppedReplica replica;
+    SlotMover mover;
+    long availableBytes = 1L << 40;
+
+    Group(int number) {
+      id = new GroupId(number);
+      initialSlots = number == 0 ? SlotSet.ALL.ranges() : List.of();
+      startReplica();
+      GroupSettings settings =
+          new GroupSettings(
+              MemoryGroup.SETTINGS.dimensions(),
+              initialSlots,
+              MemoryGroup.SETTINGS.tokenWindowMillis());
+      replica.restartSession();
+      replica.service.requestGroupState(new GroupState(GroupFormat.LATEST, settings));
+      replica.runUntilIdle();
+    }
+
+    /** Starts a new history from the first {@code entryCount} entries. */
+    void forceRecover(int entryCount) {
+      SteppedReplica lost = replica;
+      startReplica();
+      replica.service.stopServing();
+      replica.log.addAll(lost.log.subList(0, entryCount));
+      replica.history = lost.history.createSuccessor(HistoryId.draw(random));
+      replica.loop.advanceTime(Duration.ofNanos(lost.loop.getNanos()));
+      replica.restartSession();
+    }
+
+    SlotOwnership getOwnership() {
+      try (RowView rows = replica.store.tryOpenSnapshot()) {
+        return OwnershipRows.readOwnership(rows, List.of());
+      }
+    }
+
+    boolean hasStep(SlotMove.Step step) {
+      return getOwnership().moves().stream().anyMatch(move -> move.step() == step);
+    }
+
+    RequestResult startMove(SlotSet slots, Group target) {
+      return awaitResult(callback -> mover.startMove(slots, target.id, callback));
+    }
+
+    void moveSlots(SlotSet slots, Group target) {
+      RequestResult result = startMove(slots, target);
+      assertThat(result.accepted()).as(result.detail()).isTrue();
+      finishMoves();
+      assertThat(target.getOwnership().getOwnedSlots().containsAll(slots)).isTrue();
+    }
+
+    RequestResult claimSlots(SlotSet slots, GroupId... lostGroups) {
+      return awaitResult(callback -> mover.claimSlots(slots, List.of(lostGroups), callback));
+    }
+
+    /** Returns the reply to {@code command}, and lets time pass until there is one. */
+    String call(String command) {
+      SteppedConnection connection = replica.connect().send(command);
+      runUntil(() -> !connection.getReplies().isEmpty());
+      return connection.getReplies().getFirst();
+    }
+
+    @Override
+    public void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback) {
+      messages.add(
+          new Message(
+              group,
+              copyMessage(request, MoveCodec::writeRequest, MoveCodec::readRequest),
+              reply ->
+                  callback.accept(
+                      copyMessage(reply, MoveCodec::writeReply, MoveCodec::readReply))));
+    }
+
+    @Override
+    public List<GroupId> listGroups() {
+      return groups.stream().map(group -> group.id).toList();
+    }
+
+    @Override
+    public UUID drawMoveId() {
+      return new UUID(random.nextLong(), random.nextLong());
+    }
+
+    @Override
+    public long getAvailableBytes() {
+      return availableBytes;
+    }
+
+    @Override
+    public long estimateBytes(SlotSet slots) {
+      return 1 << 30;
+    }
+
+    private void startReplica() {
+      replica = new SteppedReplica(random.nextLong(), maxLoopWorkBytes);
+      mover = new SlotMover(replica.service, id, initialSlots, this);
+    }
+  }
+
+  SteppedCluster(int groupCount, long seed, long maxLoopWorkBytes) {
+    random = new Random(seed);
+    this.maxLoopWorkBytes = maxLoopWorkBytes;
+    IntStream.range(0, groupCount).forEach(number -> groups.add(new Group(number)));
+  }
+
+  static SlotSet getSlotOfTag(String tag) {
+    int slot = HashSlots.computeSlot(TestConnection.splitWords(tag)[0]);
+    return SlotSet.ofRange(slot, slot);
+  }
+
+  <T> T awaitResult(Consumer<Consumer<T>> action) {
+    List<T> results = new ArrayList<>();
+    action.accept(results::add);
+    runUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  /** Starts a move from group 0 to group 1, and runs it up to the first request that is held. */
+  UUID startMoveAndHold(SlotSet slots, Predicate<MoveRequest> isRequestHeld) {
+    isHeld = message -> isRequestHeld.test(message.request);
+    UUID moveId = UUID.fromString(groups.get(0).startMove(slots, groups.get(1)).detail());
+    runUntil(() -> messages.stream().anyMatch(isHeld));
+    groups.forEach(group -> group.replica.runUntilIdle());
+    return moveId;
+  }
+
+  void finishMoves() {
+    runUntil(() ->
+        groups.stream()
+            .map(Group::getOwnership)
+            .allMatch(ownership -> ownership.moves().isEmpty() && !ownership.needsConfirmation()));
+  }
+
+  void runFor(Duration duration) {
+    long endNanos = getNanos() + duration.toNanos();
+    runUntil(() -> getNanos() >= endNanos);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineNanos = getNanos() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      runStep();
+      if (getNanos() > deadlineNanos) {
+        throw new AssertionError("timeout in " + groups.stream().map(Group::getOwnership).toList());
+      }
+    }
+  }
+
+  /** Takes a step of a replica or delivers a message. A step takes 10 µs, and an idle one 1 ms. */
+  void runStep() {
+    List<BooleanSupplier> steps = new ArrayList<>();
+    groups.forEach(group -> steps.add(group.replica::runStep));
+    steps.add(this::deliverMessage);
+    Collections.shuffle(steps, random);
+    Duration elapsed =
+        Duration.ofNanos(
+            steps.stream().anyMatch(BooleanSupplier::getAsBoolean) ? 10_000 : 1_000_000);
+    groups.forEach(group -> group.replica.loop.advanceTime(elapsed));
+  }
+
+  private long getNanos() {
+    return groups.getFirst().replica.loop.getNanos();
+  }
+
+  private boolean deliverMessage() {
+    Message message = messages.stream().filter(isHeld.negate()).findFirst().orElse(null);
+    if (message == null) {
+      return false;
+    }
+    messages.remove(message);
+    if (isFault()) {
+      duplicates.add(new Message(message.target, message.request, _ -> {}));
+      messages.add(duplicates.get(random.nextInt(duplicates.size())));
+    }
+    if (isFault() || message.target.value() >= groups.size()) {
+      message.callback.accept(MoveReply.Status.UNAVAILABLE);
+    } else {
+      groups
+          .get(message.target.value())
+          .mover
+          .handleRequest(
+              message.request,
+              reply -> message.callback.accept(isFault() ? MoveReply.Status.UNAVAILABLE : reply));
+    }
+    return true;
+  }
+
+  private boolean isFault() {
+    return random.nextDouble() < faultRate;
+  }
+
+  private static <T> T copyMessage(
+      T message, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
+    return Decoder.decode(ByteBuffer.wrap(Encoder.encode(message, writer)), reader);
+  }
+}
