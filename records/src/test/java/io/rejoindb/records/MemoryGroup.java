@@ -26,7 +26,7 @@ import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
@@ -143,7 +143,7 @@ final class MemoryGroup {
     return keys.size();
   }
 
-  RowReader openSnapshot() {
+  RowView openSnapshot() {
     return store.tryOpenSnapshot();
   }
 

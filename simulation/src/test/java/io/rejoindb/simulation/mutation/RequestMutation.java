@@ -107,12 +107,13 @@ enum RequestMutation {
       "keyspace.LegacyFormat",
       "chunk.content",
       "new byte[chunk.content.length]"),
-  FEED_OMITS_A_FLUSH(
-      "FeedReproducesTheStore", "feed.BatchBuilder", "slots.toBits()", "new java.util.BitSet()"),
-  FEED_FORGETS_THE_STAGING_START(
-      "FeedReproducesTheStore", "feed.BatchBuilder", "start.stagingStart()", "start.position()"),
-  FEED_SENDS_A_PATCH_WITHOUT_ITS_BASE(
-      "FeedReproducesTheStore", "feed.BatchBuilder", "copy.hasBase(write)", "true"),
+  FEED_OMITS_DELETIONS(
+      "FeedReproducesTheStore",
+      "feed.BatchBuilder",
+      "!changes.isEmpty()",
+      "!changes.stream().allMatch(Change.Deletion.class::isInstance)"),
+  FEED_REPEATS_ENTRIES(
+      "FeedReproducesTheStore", "feed.BatchBuilder", "start.position()", "start.stagingStart()"),
   STREAMED_REPLY_OMITS_OVERLAY(
       "RepliesAreLinearizable", "store.RowOverlay", "copy.addChange(row.change);", ""),
   CLOSED_CONNECTION_KEEPS_MEMORY(
