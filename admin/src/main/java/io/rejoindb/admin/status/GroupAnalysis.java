@@ -71,7 +71,8 @@ public final class GroupAnalysis {
         null,
         explanation.reason(),
         explanation.advice(),
-        SlotMap.formatRanges(view.layout().getInitialSlots(view.group())),
+        SlotMap.formatRanges(view.getOwnership().getOwnedSlots().ranges()),
+        view.getOwnership().moves(),
         leader.core().commitPosition().index(),
         members,
         findFormat(),
@@ -102,7 +103,8 @@ public final class GroupAnalysis {
         obstacle == null ? null : obstacle.kind(),
         explanation.reason(),
         explanation.advice(),
-        SlotMap.formatRanges(view.layout().getInitialSlots(view.group())),
+        SlotMap.formatRanges(view.getOwnership().getOwnedSlots().ranges()),
+        view.getOwnership().moves(),
         responders.stream()
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),

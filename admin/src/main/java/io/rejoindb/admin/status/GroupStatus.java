@@ -1,6 +1,7 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -40,6 +41,7 @@ public record GroupStatus(
     String reason,
     String advice,
     String slots,
+    List<SlotMove> moves,
     LogIndex commitIndex,
     List<MemberStatus> members,
     @Nullable GroupFormat format,

@@ -1,6 +1,9 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
@@ -96,6 +99,18 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .filter(Objects::nonNull)
         .map(MembershipEntry::membership)
         .findFirst();
+  }
+
+  /** Returns the leader's ownership, else that of the best log, else the initial one. */
+  public SlotOwnership getOwnership() {
+    return Stream.concat(findLeader().stream(), getResponders().stream())
+        .flatMap(responder ->
+            Optional.ofNullable(responder.observation().status())
+                .map(ProcessStatus::slots)
+                .stream())
+        .map(SlotsReport::ownership)
+        .findFirst()
+        .orElseGet(() -> SlotOwnership.createInitial(layout.getInitialSlots(group)));
   }
 
   /** Returns the seats of the membership, or vacant seats from the layout if none is known. */

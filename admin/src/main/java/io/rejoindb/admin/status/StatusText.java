@@ -1,6 +1,7 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.config.Quantities;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -105,6 +106,14 @@ public final class StatusText {
                     Objects.toString(group.format(), "-"),
                     label,
                     group.reason()));
+    for (SlotMove move : group.moves()) {
+      text.append(
+          "  Move of slots %s with group %s: %s\n"
+              .formatted(
+                  formatNames(move.slots().ranges()),
+                  move.peer(),
+                  move.step().name().toLowerCase(Locale.ROOT)));
+    }
     if (!group.advice().isEmpty()) {
       text.append("  To do: ").append(group.advice()).append('\n');
     }

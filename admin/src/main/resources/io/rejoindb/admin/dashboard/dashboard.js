@@ -103,7 +103,8 @@ function renderGroup(group) {
   const severity = getSeverity(group);
   getElement("detail").hidden = false;
   setContent("group-title", `Group ${group.id} `, createBadge(severity.id, severity.label));
-  setContent("group-facts", `Slots ${group.slots} · term ${group.term} · commit index ` +
+  const moves = group.moves.map((move) => ` · move with group ${move.peer}: ${move.step.toLowerCase()}`);
+  setContent("group-facts", `Slots ${group.slots}${moves.join("")} · term ${group.term} · commit index ` +
     `${group.commit_index.toLocaleString("en")} · ${group.voter_count} proven data voters`);
   setContent("group-reason", group.reason);
   setContent("group-advice", group.advice);
