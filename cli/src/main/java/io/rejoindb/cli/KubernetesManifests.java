@@ -18,6 +18,7 @@ import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -76,10 +77,14 @@ final class KubernetesManifests {
     for (MemberName name : layout.getAllProcesses()) {
       lastProcesses.put(name.value().substring(0, name.value().lastIndexOf('-')), name);
     }
+    Map<String, String> files = new TreeMap<>();
+    files.put(ClusterConfig.FILE_NAME, TextFiles.readText(config.getFile()));
+    Path changesFile = config.getGroupChangesFile();
+    if (Files.exists(changesFile)) {
+      files.put(changesFile.getFileName().toString(), TextFiles.readText(changesFile));
+    }
     StringBuilder text =
-        new StringBuilder(
-            fillTemplate(
-                "service", Map.of("CONFIG", quoteText(TextFiles.readText(config.getFile())))));
+        new StringBuilder(fillTemplate("service", Map.of("FILES", Json.format(files))));
     lastProcesses.forEach((setName, lastProcess) -> {
       boolean isWitness = layout.isWitness(lastProcess);
       Resources resources = isWitness ? WITNESS_RESOURCES : replicaResources;

@@ -15,5 +15,4 @@ spec:
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: "@SERVICE@", namespace: "@NAMESPACE@"}
-data:
-  cluster.toml: @CONFIG@
+data: @FILES@
