@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.Commands;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -52,14 +54,12 @@ class ChangeFeedTest {
       var plan =
           FaultPlanner.create(cluster, 1)
               .planEvent(kind, cluster.waitForLeader(GROUP), Duration.ofMillis(500));
-      var fault =
-          new FutureTask<>(() -> new Scheduler(cluster, _ -> {}).run(plan, LocalCluster.TIMEOUT));
-      Thread.ofPlatform().start(fault);
-      while (!fault.isDone()) {
-        consumers.getFirst().catchUp();
-        consumers.getLast().pollAndReopen();
-      }
-      assertThat(fault.get().problems()).isEmpty();
+      assertThat(
+              consumeDuring(
+                      consumers,
+                      () -> new Scheduler(cluster, _ -> {}).run(plan, LocalCluster.TIMEOUT))
+                  .problems())
+          .isEmpty();
     }
 
     var records = traffic.readRecords();
@@ -69,6 +69,34 @@ class ChangeFeedTest {
     assertThat(connectToLeader(cluster).call("FLUSHALL")).isEqualTo(Reply.OK);
     assertThat(traffic.readRecords()).isNotEmpty().hasSizeLessThan(records.size());
     consumers.getFirst().assertReaches(traffic.readRecords());
+  }
+
+  /** Group 1 is emptied and refilled twice. Each copy is interrupted by all later moves. */
+  @Test
+  void replayReproducesTheDatabaseAcrossSlotMoves() throws Exception {
+    LocalCluster cluster = startCluster(3, Map.of("records.log_retention", "1GiB"));
+    RejoinClient client = clusters.connect(cluster);
+    List<CheckedConsumer> consumers = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      consumers.add(new CheckedConsumer(client, ChangeFeed.Start.NOW));
+    }
+    FeedTraffic traffic = clusters.closeLater(new FeedTraffic(client));
+
+    for (int target : List.of(0, 1, 2, 1)) {
+      traffic.waitForWrites();
+      consumers.add(1, new CheckedConsumer(client, ChangeFeed.Start.EXISTING));
+      consumers.get(1).pollAndReopen();
+      assertThat(
+              consumeDuring(consumers, () -> moveSlotsAndKillLeader(cluster, new GroupId(target)))
+                  .exitCode())
+          .isZero();
+      cluster.waitUntilHealthy();
+    }
+
+    var records = traffic.readRecords();
+    for (CheckedConsumer consumer : consumers) {
+      consumer.assertReaches(records);
+    }
   }
 
   @Test
@@ -162,6 +190,49 @@ class ChangeFeedTest {
 
     Files.writeString(cursorFile, Files.readString(cursorFile).substring(0, 20));
     assertThat(Cli.run(arguments).errorOutput()).contains(cursorFile + ": the cursor is damaged");
+  }
+
+  /**
+   * The first consumer keeps up, the last one resumes after each batch, and the others fall behind.
+   */
+  private static <T> T consumeDuring(List<CheckedConsumer> consumers, Callable<T> action)
+      throws Exception {
+    FutureTask<T> task = new FutureTask<>(action);
+    Thread.ofPlatform().start(task);
+    while (!task.isDone()) {
+      consumers.getFirst().catchUp();
+      consumers.getLast().pollAndReopen();
+    }
+    return task.get();
+  }
+
+  private static Cli.Result moveSlotsAndKillLeader(LocalCluster cluster, GroupId target)
+      throws Exception {
+    MemberName leader = cluster.waitForLeader(target);
+    try (Cli move =
+        Cli.start(
+            "move-slots",
+            "--config",
+            cluster.getConfig().getFile(),
+            "--slots",
+            "3000-13000",
+            "--to",
+            target)) {
+      Conditions.waitUntil(
+          "the start of the move",
+          () ->
+              !move.getProcess().isAlive()
+                  || cluster
+                      .getAdmin()
+                      .observeGroup(target)
+                      .findLeader()
+                      .filter(found ->
+                          !found.observation().status().slots().ownership().moves().isEmpty())
+                      .isPresent());
+      cluster.kill(List.of(leader));
+      cluster.start(leader);
+      return move.waitForExit();
+    }
   }
 
   private LocalCluster startCluster(int groupCount, Map<String, Object> settings) throws Exception {

@@ -11,13 +11,14 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.ReadTime;
+import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowView;
@@ -46,17 +47,13 @@ public final class StreamStarts {
     }
   }
 
-  /**
-   * Must accompany each change of ownership. {@code committed} is any position before its entry.
-   */
-  public static void recordOwnershipChange(
-      RowOverlay overlay,
-      SlotOwnership previous,
-      SlotOwnership next,
-      HistoryId historyId,
-      LogPosition committed) {
-    if (previous.getOwnedSlots().isEmpty() && !next.getOwnedSlots().isEmpty()) {
-      overlay.putRow(
+  /** Must precede each acquisition of slots. {@code committedIndex} is any of {@code session}. */
+  public static void prepareAcquisition(
+      KeyspaceWriter keyspace, ServingSession session, LogIndex committedIndex) {
+    SlotOwnership previous = keyspace.getOwnership();
+    if (previous.getOwnedSlots().isEmpty()) {
+      SlotRows.insertRow(
+          keyspace,
           RowKey.of(
               RowFamily.OWNERSHIP
                   .allocateKey(1 + Long.BYTES)
@@ -65,8 +62,8 @@ public final class StreamStarts {
           Encoder.encode(
               previous,
               (out, ownership) -> {
-                ValueCodec.writeHistoryId(out, historyId);
-                ValueCodec.writePosition(out, committed);
+                ValueCodec.writeHistoryId(out, session.history().id());
+                ValueCodec.writePosition(out, new LogPosition(session.term(), committedIndex));
                 OwnershipRows.encodeOwnership(out, ownership);
               }));
     }

@@ -50,7 +50,7 @@ final class ImportSteps {
     return new MoveReply.Importing(null, 0, 0);
   }
 
-  static MoveReply acquireSlots(KeyspaceWriter keyspace, SlotMove released) {
+  static MoveReply acquireSlots(MoveContext context, KeyspaceWriter keyspace, SlotMove released) {
     SlotMove move = Importer.findImport(keyspace, released.id());
     if (move != null
         && move.step() == SlotMove.Step.READY
@@ -58,7 +58,7 @@ final class ImportSteps {
         && move.slots().equals(released.slots())) {
       long keyCount = ImportRows.readKeyCount(keyspace, move.id());
       SlotTransfers.removeMove(keyspace, move);
-      SlotTransfers.acquireSlots(keyspace, move.slots(), move.epoch(), keyCount);
+      SlotTransfers.acquireSlots(context, keyspace, move.slots(), move.epoch(), keyCount);
     }
     return keyspace
             .getOwnership()

@@ -85,7 +85,8 @@ final class MoveSession {
         }
       }
       case MoveRequest.Acquire(SlotMove move) ->
-          context.commitStep(keyspace -> ImportSteps.acquireSlots(keyspace, move), callback);
+          context.commitStep(
+              keyspace -> ImportSteps.acquireSlots(context, keyspace, move), callback);
       case MoveRequest.Discard discard ->
           context.commitStep(keyspace -> ImportSteps.discardImport(keyspace, discard), callback);
       case MoveRequest.Survey(MoveReply.Report sender) ->

@@ -98,7 +98,7 @@ final class SlotAdopter {
     }
     long epoch =
         Math.max(0, OwnershipConfirmer.findHighestEpoch(own, reports, slots)) + EPOCH_INCREMENT;
-    SlotTransfers.acquireSlots(keyspace, slots, epoch, keyCount);
+    SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
     SlotRows.startVersionRange(keyspace, context.port.drawMoveId());
     return RequestResult.accept(

@@ -2,6 +2,7 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.feed.StreamStarts;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 
@@ -30,7 +31,10 @@ final class SlotTransfers {
   }
 
   /** Takes {@code slots}, and shows their {@code keyCount} records. */
-  static void acquireSlots(KeyspaceWriter keyspace, SlotSet slots, long epoch, long keyCount) {
+  static void acquireSlots(
+      MoveContext context, KeyspaceWriter keyspace, SlotSet slots, long epoch, long keyCount) {
+    StreamStarts.prepareAcquisition(
+        keyspace, context.writer.getSession(), context.getCommittedIndex());
     keyspace.setOwnership(keyspace.getOwnership().assignSlots(slots, epoch, null), slots);
     SlotRows.addKeyCount(keyspace, keyCount);
   }

@@ -40,7 +40,8 @@ sealed interface SlotRoute {
     if (ownership.needsConfirmation()) {
       return AWAIT_CONFIRMATION;
     }
-    if (request.isServedUnder(ownership)) {
+    // A feed request reads the group's log, whoever owns the slot of its key.
+    if (request.isServedUnder(ownership) || request.findFeedRequest() != null) {
       return EXECUTE;
     }
     int slot = request.getKeySlot();

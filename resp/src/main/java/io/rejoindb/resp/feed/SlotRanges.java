@@ -19,10 +19,10 @@ public final class SlotRanges {
     return text.toString();
   }
 
-  /** Parses at least one range, or throws an {@link IllegalArgumentException}. */
+  /** Parses {@code text}, or throws an {@link IllegalArgumentException}. */
   public static BitSet parseSlots(String text) {
     BitSet slots = new BitSet();
-    for (String range : text.split(",", -1)) {
+    for (String range : text.isEmpty() ? new String[0] : text.split(",", -1)) {
       int[] ends = Arrays.stream(range.split("-", -1)).mapToInt(Integer::parseInt).toArray();
       if (ends.length != 2 || ends[0] > ends[1] || ends[1] >= HashSlots.SLOT_COUNT) {
         throw new IllegalArgumentException("invalid slot range " + range);
