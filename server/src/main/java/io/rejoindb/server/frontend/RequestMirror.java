@@ -1,44 +1,46 @@
 package io.rejoindb.server.frontend;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.RequestSampler;
 import io.rejoindb.resp.RespEncoder;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a sample of a leader's requests to its standby's {@link ShadowFrontend}. Thread-safe. */
 public final class RequestMirror {
-  /** Makes the standby initialize the request path even if the group is idle. */
-  private static final String PREAMBLE =
-      """
-      CLIENT CAPA independent-writes
-      RJ.ONCE {k} token RJ.TXN {k} IF {k} FIELD count GE 1 DO 4 HINCRBY {k} count 1
-      RJ.TXN {k} IF {k}1 MISSING DO 4 HSET {k}1 field value DO 2 RJ.VERSION {k}1
-      SET {k}2 value
-      GET {r}
-      RJ.GET {r}
-      RJ.RANGE {r} LIMIT 1
-      """;
+  /** The requests of this time share a packet. The last few before a pause wait for a later one. */
+  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private record Target(Channel channel, RequestSampler sampler) {}
 
   private volatile @Nullable Target target;
+  private volatile long nextFlushNanos;
+  private volatile boolean hasSeenRequest;
 
   RequestMirror() {}
 
   /** Mirrors to {@code channel}, which has no framing, until it closes. */
   public void startMirroring(Channel channel) {
-    channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), PREAMBLE));
-    target =
-        new Target(channel, new RequestSampler(new NettyTaskLoop(channel.eventLoop()).getNanos()));
+    // The standby initializes the request path even if the group is idle.
+    SyntheticRequests.sendRequests(channel);
+    nextFlushNanos = new NettyTaskLoop(channel.eventLoop()).getNanos();
+    target = new Target(channel, new RequestSampler(nextFlushNanos));
+  }
+
+  /** Returns whether any client has sent this process a request for its group. */
+  public boolean hasSeenRequest() {
+    return hasSeenRequest;
   }
 
   /** Returns whether {@code request} was mirrored. Nothing is queued for a standby that lags. */
   boolean offerRequest(Request request, long nowNanos) {
+    if (!hasSeenRequest) {
+      hasSeenRequest = true;
+    }
     Target current = target;
     if (current == null || !current.channel.isWritable()) {
       return false;
@@ -49,7 +51,11 @@ public final class RequestMirror {
     }
     ByteBuf bytes = current.channel.alloc().ioBuffer((int) request.getSizeBytes());
     commands.forEach(arguments -> RespEncoder.writeRequest(bytes, arguments));
-    current.channel.writeAndFlush(bytes);
+    current.channel.write(bytes);
+    if (nowNanos - nextFlushNanos >= 0 || !current.channel.isWritable()) {
+      nextFlushNanos = nowNanos + FLUSH_INTERVAL_NANOS;
+      current.channel.flush();
+    }
     return true;
   }
 }

@@ -30,6 +30,7 @@ public final class StandbyWarmer {
   private final StandbyDialer dialer;
   private @Nullable MirrorReceiver receiver;
   private boolean isTimerStarted;
+  private volatile boolean isServing;
   private volatile boolean isWarm;
 
   public StandbyWarmer(NodeHandle node, RecordService records, Frontend frontend) {
@@ -63,12 +64,18 @@ public final class StandbyWarmer {
 
   private void onViewChanged(CoreView view) {
     dialer.onViewChanged(view);
-    if (view.isServing()) {
+    if (view.isServing() && !isServing) {
       startWarmUpTimer();
       if (receiver != null) {
         receiver.closeChannel();
       }
+      new IdleLeaderWarmer(
+              node.getEventLoop(),
+              () -> isServing && !frontend.getMirror().hasSeenRequest(),
+              channel -> getReceiver().acceptChannel(channel))
+          .start();
     }
+    isServing = view.isServing();
   }
 
   private void startMirroring(Channel channel) {
@@ -82,12 +89,16 @@ public final class StandbyWarmer {
       channel.close();
       return;
     }
+    getReceiver().acceptChannel(channel);
+    PeerTransport.removeFraming(channel);
+    startWarmUpTimer();
+  }
+
+  private MirrorReceiver getReceiver() {
     if (receiver == null) {
       receiver = createReceiver();
     }
-    receiver.acceptChannel(channel);
-    PeerTransport.removeFraming(channel);
-    startWarmUpTimer();
+    return receiver;
   }
 
   private MirrorReceiver createReceiver() {
@@ -101,7 +112,14 @@ public final class StandbyWarmer {
         records.createShadow(new NettyTaskLoop(eventLoop), clock),
         frontend,
         eventLoop,
-        this::markWarm);
+        this::onShadowWarm);
+  }
+
+  /** A leader's shadow has only run synthetic requests. */
+  private void onShadowWarm() {
+    if (!isServing) {
+      markWarm();
+    }
   }
 
   /** At a low request rate, the process is as warm after this time as a leader would be. */
