@@ -62,6 +62,11 @@ final class MeteredRows implements RowReader {
   }
 
   @Override
+  public void prefetchRows(List<RowKey> keys) {
+    rows.prefetchRows(keys);
+  }
+
+  @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
     countWork(CURSOR_WORK_BYTES);
     return new ForwardingCursor(rows.openCursor(range, order)) {

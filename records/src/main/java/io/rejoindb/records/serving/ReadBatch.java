@@ -5,12 +5,17 @@ import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.UnloggedExpiryException;
 import io.rejoindb.records.store.CacheMissException;
+import io.rejoindb.records.store.RowKey;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads of one connection that share a leadership confirmation. They take effect in order. */
 final class ReadBatch extends RequestBatch {
   /** After this much work, the loop attends to its other connections. */
   private static final long TURN_WORK_BYTES = 1 << 20;
+
+  private static final int PREFETCH_COUNT = 16;
+  private static final int MIN_PREFETCH_COUNT = 4;
 
   enum State {
     /** Waits for the read barrier, or for a log entry that advances the clock. */
@@ -45,6 +50,9 @@ final class ReadBatch extends RequestBatch {
     KeyspaceReader keyspace = new KeyspaceReader(cachedRows, time, ownershipCache);
     try {
       for (; index < requests.size() && !isTurnOver(cachedRows); index++) {
+        if ((index - completedCount) % PREFETCH_COUNT == 0) {
+          prefetchRecords(cachedRows, index);
+        }
         cachedRows.limitWork(maxRequestWorkBytes);
         requests.get(index).execute(keyspace);
       }
@@ -75,5 +83,20 @@ final class ReadBatch extends RequestBatch {
   /** Moves the remaining requests on {@code slot} to {@code target}. */
   void moveRemainingRequests(int slot, List<Request> target) {
     moveRequests(slot, completedCount, target);
+  }
+
+  private void prefetchRecords(MeteredRows cachedRows, int startIndex) {
+    int count = Math.min(PREFETCH_COUNT, requests.size() - startIndex);
+    if (count < MIN_PREFETCH_COUNT) {
+      return;
+    }
+    List<RowKey> keys = new ArrayList<>(count);
+    for (int index = startIndex; index < startIndex + count; index++) {
+      RowKey key = requests.get(index).findFirstRecordKey();
+      if (key != null) {
+        keys.add(key);
+      }
+    }
+    cachedRows.prefetchRows(keys);
   }
 }

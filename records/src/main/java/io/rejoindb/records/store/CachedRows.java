@@ -1,5 +1,6 @@
 package io.rejoindb.records.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,11 @@ record CachedRows(RowCache cache, long sequence) implements RowReader {
   @Override
   public boolean isInMemory(RowKey key) {
     return cache.containsKey(key);
+  }
+
+  @Override
+  public void prefetchRows(List<RowKey> keys) {
+    cache.prefetchRows(keys);
   }
 
   @Override

@@ -100,6 +100,14 @@ final class RowCache {
     return value;
   }
 
+  /** See {@link RowReader#prefetchRows}. */
+  void prefetchRows(List<RowKey> keys) {
+    Tables current = tables;
+    if (current != null) {
+      current.index.prefetchVersions(keys);
+    }
+  }
+
   /** Returns whether any version of {@code key} is cached. It copies no value. */
   boolean containsKey(RowKey key) {
     Tables current = tables;

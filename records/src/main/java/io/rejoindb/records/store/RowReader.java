@@ -18,6 +18,9 @@ public interface RowReader {
     }
   }
 
+  /** Loads the cached rows of {@code keys} into the CPU's caches, so that their misses overlap. */
+  default void prefetchRows(List<RowKey> keys) {}
+
   /** Starts a scan of a range within one family. No row may be written until it is closed. */
   RowCursor openCursor(RowRange range, ScanOrder order);
 

@@ -1,5 +1,6 @@
 package io.rejoindb.records.store;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -89,6 +90,35 @@ final class VersionIndex {
       targetCell = cells.getPlain(cell) < cells.getPlain(targetCell) ? cell : targetCell;
     }
     cells.setRelease(targetCell, newPosition << Byte.SIZE | getTag(hash));
+  }
+
+  /** Each step is a short loop over all keys, in which no load waits for that of another key. */
+  void prefetchVersions(List<RowKey> keys) {
+    int[] hashes = new int[keys.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = keys.get(index).hashCode();
+    }
+    long[] positions = new long[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      // A set spans two cache lines. The store keeps the compiler from removing the loads.
+      int firstCell = getFirstCell(hashes[index]);
+      positions[index] = cells.getPlain(firstCell) + cells.getPlain(firstCell + SET_SIZE - 1);
+    }
+    for (int index = 0; index < hashes.length; index++) {
+      positions[index] = findPositionByTag(hashes[index]);
+    }
+    ring.prefetchVersions(positions);
+  }
+
+  private long findPositionByTag(int hash) {
+    int firstCell = getFirstCell(hash);
+    for (int cell = firstCell; cell < firstCell + SET_SIZE; cell++) {
+      long content = cells.getAcquire(cell);
+      if ((content & TAG_MASK) == getTag(hash)) {
+        return content >>> Byte.SIZE;
+      }
+    }
+    return 0;
   }
 
   private int getFirstCell(int hash) {

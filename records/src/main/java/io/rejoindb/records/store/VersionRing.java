@@ -27,6 +27,10 @@ final class VersionRing {
   private static final int VALUE_LENGTH_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
   private static final int HEADER_SIZE = VALUE_LENGTH_OFFSET + Integer.BYTES;
   private static final int MAX_CHAIN_LENGTH = 8;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Covers the header and a usual key. The CPU's own prefetcher then follows the value. */
+  private static final int PREFETCHED_BYTES = 3 * CACHE_LINE_BYTES;
 
   /** Chunk number n is at n modulo the length. Chunks are allocated on demand, then reused. */
   private final ByteBuffer[] chunks;
@@ -93,6 +97,25 @@ final class VersionRing {
       position = previousPosition;
     }
     return null;
+  }
+
+  /**
+   * Loads the start of each valid version into the CPU's caches. Java has no prefetch instruction,
+   * and removes unused loads, so their sums overwrite {@code positions}.
+   */
+  void prefetchVersions(long[] positions) {
+    for (int index = 0; index < positions.length; index++) {
+      long position = positions[index];
+      if (position >= firstValidPosition) {
+        ByteBuffer chunk = getChunk(position);
+        int endOffset = Math.min(getOffset(position) + PREFETCHED_BYTES, CHUNK_BYTES);
+        long sum = 0;
+        for (int offset = getOffset(position); offset < endOffset; offset += CACHE_LINE_BYTES) {
+          sum += chunk.get(offset);
+        }
+        positions[index] = sum;
+      }
+    }
   }
 
   /** Appends a version and returns its position. It overwrites the oldest ones when full. */
