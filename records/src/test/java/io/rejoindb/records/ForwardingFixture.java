@@ -16,25 +16,17 @@ import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.serving.ForwardedReply;
 import io.rejoindb.records.serving.ForwardedRequest;
 import io.rejoindb.records.serving.Forwarder;
 import io.rejoindb.records.serving.ForwardingReceiver;
 import io.rejoindb.records.serving.ForwardingStream;
-import io.rejoindb.records.serving.LeaderLocator;
 import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.RequestRouter;
-import io.rejoindb.records.serving.RequestSequence;
-import io.rejoindb.records.serving.SessionCheck;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,8 +42,8 @@ abstract class ForwardingFixture implements Forwarder.Link, ForwardingReceiver.L
 
   final SteppedReplica former = new SteppedReplica();
   final SteppedReplica successor = new SteppedReplica();
-  final Locator formerLocator = new Locator();
-  final Locator successorLocator = new Locator();
+  final FixedLocator formerLocator = new FixedLocator(Duration.ofMillis(1_500));
+  final FixedLocator successorLocator = new FixedLocator(Duration.ofMillis(1_500));
   final MemoryBudget budget = new MemoryBudget(16 << 20);
   final ArrayDeque<ForwardedRequest> sentRequests = new ArrayDeque<>();
   final ArrayDeque<ForwardedReply> sentReplies = new ArrayDeque<>();
@@ -63,64 +55,17 @@ abstract class ForwardingFixture implements Forwarder.Link, ForwardingReceiver.L
   int forwardedCount;
   boolean isLinkClosed;
 
-  static final class Locator implements LeaderLocator {
-    @Nullable MemberName leader;
-
-    @Override
-    public @Nullable IntFunction<Reply> findRedirection() {
-      Reply redirection = Reply.error("MOVED " + leader);
-      return leader == null ? null : _ -> redirection;
-    }
-
-    @Override
-    public Duration getHoldTimeout() {
-      return Duration.ofMillis(1_500);
-    }
-
-    @Override
-    public Reply createNoLeaderError() {
-      return Reply.error("NOTAPPLIED no leader");
-    }
-
-    @Override
-    public void onHoldStarted() {}
-  }
-
-  static final class Call implements RequestRouter.Exchange {
-    final Request request;
-    @Nullable Reply reply;
-
-    Call(Request request) {
-      this.request = request;
-    }
-
-    @Override
-    public Request getRequest() {
-      return request;
-    }
-
-    @Override
-    public void setReply(Reply finalReply) {
-      reply = finalReply;
-    }
-
-    @Nullable Reply findReply() {
-      boolean isReplied = request.isDone() && request.getOutcome() == Request.Outcome.REPLIED;
-      return reply == null && isReplied ? request.getReply() : reply;
-    }
-  }
-
   /** A connection to the former leader. */
-  final class Client implements RequestRouter.Connection<Call>, ForwardingStream.Client {
-    final SessionCheck sessionCheck = new SessionCheck();
-    final RequestSequence sequence = new RequestSequence(budget.openAccount(MemoryUse.REPLIES));
-    final List<Call> calls = new ArrayList<>();
-    final RequestRouter<Call> router =
-        new RequestRouter<>(
-            former.service, former.loop, formerLocator, sequence, sessionCheck, this);
+  final class Client extends SteppedConnection implements ForwardingStream.Client {
+
     AccessRole role = AccessRole.APPLICATION;
     boolean isAborted;
 
+    Client() {
+      super(former, budget, formerLocator);
+    }
+
+    @Override
     Client send(String... commands) {
       return send(Stream.of(commands).map(TestConnection::parseRequest).toList());
     }
@@ -129,41 +74,14 @@ abstract class ForwardingFixture implements Forwarder.Link, ForwardingReceiver.L
       if (getReplies().size() == calls.size()) {
         router.endRefusal();
       }
-      for (Request request : requests) {
-        sequence.addRequest(request);
-        calls.add(new Call(request));
-        router.addExchange(calls.getLast());
-      }
-      onProgress();
+      sendRequests(requests);
       return this;
     }
 
-    /** Returns the replies up to the first that is not known yet, and of an error only its code. */
-    List<String> getReplies() {
-      return calls.stream()
-          .map(Call::findReply)
-          .takeWhile(Objects::nonNull)
-          .map(reply ->
-              reply instanceof Reply.SimpleError error
-                  ? error.code()
-                  : TestConnection.format(reply))
-          .toList();
-    }
-
+    /** Returns of an error only its code. */
     @Override
-    public void onProgress() {
-      router.routeHeldRequests();
-      router.flush();
-    }
-
-    @Override
-    public boolean canAcceptReplies() {
-      return true;
-    }
-
-    @Override
-    public boolean reserveReplyMemory(Call call) {
-      return true;
+    String formatReply(Reply reply) {
+      return reply instanceof Reply.SimpleError error ? error.code() : super.formatReply(reply);
     }
 
     @Override

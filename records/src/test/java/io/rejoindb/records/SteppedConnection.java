@@ -15,21 +15,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to a {@link SteppedReplica}, through a router that knows no other leader. */
-final class SteppedConnection
-    implements RequestRouter.Connection<SteppedConnection.Call>, LeaderLocator {
-  private final RequestRouter<Call> router;
+/** A connection to a {@link SteppedReplica}. */
+class SteppedConnection implements RequestRouter.Connection<SteppedConnection.Call> {
+  final SessionCheck sessionCheck = new SessionCheck();
+  final RequestRouter<Call> router;
   final RequestSequence sequence;
   private final boolean usesSequence;
-  private final List<Call> calls = new ArrayList<>();
+  final List<Call> calls = new ArrayList<>();
   boolean isReading = true;
 
   static final class Call implements RequestRouter.Exchange {
-    private final Request request;
+    final Request request;
     private @Nullable Reply routerReply;
 
     Call(Request request) {
@@ -61,13 +60,16 @@ final class SteppedConnection
   }
 
   SteppedConnection(SteppedReplica replica, @Nullable MemoryBudget budget) {
+    this(replica, budget, new FixedLocator(Duration.ofSeconds(2)));
+  }
+
+  SteppedConnection(SteppedReplica replica, @Nullable MemoryBudget budget, LeaderLocator locator) {
     usesSequence = budget != null;
     sequence =
         new RequestSequence(
             requireNonNullElse(budget, new MemoryBudget(0)).openAccount(MemoryUse.REPLIES));
     router =
-        new RequestRouter<>(
-            replica.service, replica.loop, this, sequence, new SessionCheck(), this);
+        new RequestRouter<>(replica.service, replica.loop, locator, sequence, sessionCheck, this);
   }
 
   SteppedConnection send(String... commands) {
@@ -91,8 +93,12 @@ final class SteppedConnection
     return calls.stream()
         .map(Call::findReply)
         .takeWhile(Objects::nonNull)
-        .map(TestConnection::format)
+        .map(this::formatReply)
         .toList();
+  }
+
+  String formatReply(Reply reply) {
+    return TestConnection.format(reply);
   }
 
   @Override
@@ -112,25 +118,7 @@ final class SteppedConnection
   }
 
   @Override
-  public @Nullable IntFunction<Reply> findRedirection() {
-    return null;
-  }
-
-  @Override
   public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
     return Reply.error("MOVED " + owner);
   }
-
-  @Override
-  public Duration getHoldTimeout() {
-    return Duration.ofSeconds(2);
-  }
-
-  @Override
-  public Reply createNoLeaderError() {
-    return Reply.error("NOTAPPLIED no leader");
-  }
-
-  @Override
-  public void onHoldStarted() {}
 }
