@@ -55,6 +55,16 @@ class FetchTest {
   }
 
   @Test
+  void oneFetchFindsTheRecordsOfABatchOfExpiredKeys() {
+    replica.start(SchedulingTest.createCommands(500, index -> "SET k" + index + " v PX 100"));
+    replica.missRate = 1;
+    replica.submittedPools.clear();
+    replica.advanceTime(Duration.ofMillis(200));
+    assertThat(replica.submittedPools).hasSizeLessThan(20);
+    assertThat(replica.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
   void requestThatWaitsForAFetchRunsOnceInTheNextSession() {
     SteppedConnection waiting = startWithMiss("INCR a");
     replica.restartSession();

@@ -115,7 +115,7 @@ class SchedulingTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.01, 1})
-  void massExpiryHasOneBatchUnappliedAtATime(double missRate) {
+  void massExpiryHasTwoBatchesUnappliedAtATime(double missRate) {
     replica.start(createCommands(5000, index -> "SET k" + index + " v PX 100"));
     replica.missRate = missRate;
     replica.isApplyHeld = true;
@@ -123,7 +123,7 @@ class SchedulingTest {
     replica.advanceTime(Duration.ofMillis(200));
     assertThat(
             replica.log.stream().skip(startIndex).mapToInt(entry -> entry.payload().length).sum())
-        .isBetween(1, 20_000);
+        .isBetween(20_000, 40_000);
     replica.releaseAll();
     assertThat(replica.call("DBSIZE")).isEqualTo("0");
     assertThat(replica.countRows(RowFamily.EXPIRY)).isZero();

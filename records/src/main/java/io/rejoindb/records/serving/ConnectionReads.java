@@ -164,7 +164,7 @@ final class ConnectionReads {
           }
         };
     session.executor.submitRequests(
-        new WriteQueue(onResult), List.of(Request.createLoopTask(() -> {})));
+        new WriteQueue(onResult), List.of(InternalRequests.createLoopTask(() -> {})));
   }
 
   private void awaitBarrier(ActiveSession session, ReadBatch batch) {

@@ -40,7 +40,7 @@ final class EntryBuilder {
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
     stager = new ValueStager(state.keyspace());
     turns = new TurnRunner(context, state, scheduler, fetcher, stager);
-    sweeper = new ExpirySweeper(state.keyspace(), scheduler);
+    sweeper = new ExpirySweeper(state.keyspace(), scheduler, window);
     migrator = new FormatMigrator(state.keyspace(), scheduler, context.writerLoop().getNanos());
     lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(context.writerLoop().getNanos());
   }

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Deletes expired keys that nobody touches. It queues requests like a connection: a search for the
- * next keys, and then a lookup of each, which deletes it. One such batch is unapplied at a time.
+ * next keys, and then a lookup of each, which deletes it. It prepares one such batch while the
+ * previous one commits.
  */
 final class ExpirySweeper {
   /** Expired keys are deleted this long after the first one is due, to share a log entry. */
@@ -16,14 +17,19 @@ final class ExpirySweeper {
 
   private final KeyspaceWriter keyspace;
   private final WriteScheduler scheduler;
+  private final ProposalWindow window;
 
-  ExpirySweeper(KeyspaceWriter keyspace, WriteScheduler scheduler) {
+  /** This many entries hold all batches before the latest. */
+  private long earlierEntryCount;
+
+  ExpirySweeper(KeyspaceWriter keyspace, WriteScheduler scheduler, ProposalWindow window) {
     this.keyspace = keyspace;
     this.scheduler = scheduler;
+    this.window = window;
   }
 
   boolean isSweeping() {
-    return !queue.isEmpty() || queue.unappliedWorkBytes > 0;
+    return !queue.isEmpty() || window.getAppliedCount() < earlierEntryCount;
   }
 
   /** Returns the time until {@link #startSweepIfDue} has something to do, unless it is sweeping. */
@@ -39,19 +45,21 @@ final class ExpirySweeper {
   /** Must be called within an entry, whose logged clock decides what has expired. */
   void startSweepIfDue(AgreedTime time, long nowNanos) {
     if (!isSweeping() && getDelayMillis(time) <= 0) {
+      earlierEntryCount = window.getProposedCount();
       // The time is fixed, so that the search needs the same rows after a fetch.
       long clockMillis = keyspace.getLoggedClockMillis();
       scheduler.addRequests(
           queue,
-          List.of(Request.createLoopTask(() -> addLookups(clockMillis, nowNanos))),
+          List.of(InternalRequests.createLoopTask(() -> addLookups(clockMillis, nowNanos))),
           nowNanos);
     }
   }
 
   private void addLookups(long clockMillis, long nowNanos) {
     List<byte[]> keys = keyspace.findExpiredKeys(clockMillis);
+
     if (!keys.isEmpty()) {
-      queue.addBatch(keys.stream().map(Request::createLookup).toList(), nowNanos);
+      queue.addBatch(keys.stream().map(InternalRequests::createLookup).toList(), nowNanos);
     }
   }
 }

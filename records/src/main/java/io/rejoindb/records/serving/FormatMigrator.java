@@ -31,7 +31,7 @@ final class FormatMigrator {
         && queue.unappliedWorkBytes == 0) {
       nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
       scheduler.addRequests(
-          queue, List.of(Request.createLoopTask(keyspace::advanceMigration)), nowNanos);
+          queue, List.of(InternalRequests.createLoopTask(keyspace::advanceMigration)), nowNanos);
     }
   }
 }

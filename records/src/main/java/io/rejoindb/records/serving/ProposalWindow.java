@@ -54,6 +54,10 @@ final class ProposalWindow {
     return appliedCount;
   }
 
+  long getProposedCount() {
+    return appliedCount + unappliedProposals.size();
+  }
+
   /** Returns whether the overlay has every change after the first {@code entryCount} entries. */
   boolean hasChangesAfter(long entryCount) {
     return releasedCount <= entryCount;

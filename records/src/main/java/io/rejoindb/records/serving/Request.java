@@ -141,35 +141,11 @@ public final class Request {
     return transaction;
   }
 
-  /**
-   * Creates a request that runs {@code task} on the executor's loop, and again after a cache miss.
-   */
-  static Request createLoopTask(Runnable task) {
-    Request request = createPrefetchedTask(_ -> task.run());
-    request.hasDryRun = false;
-    return request;
-  }
-
-  /**
-   * Like {@link #createLoopTask}, for a {@code task} that may also run in a dry run, on a worker.
-   */
-  static Request createPrefetchedTask(Consumer<KeyspaceWriter> task) {
-    Command command =
-        Command.createInternal(keyspace -> {
-          task.accept(keyspace);
-          return Reply.OK;
-        });
-    Request request = of(command, RequestBody.NO_ARGUMENTS, NO_SLOT);
-    request.isLoopTask = true;
-    return request;
-  }
-
-  /** Creates a request that looks {@code key} up, which deletes its record if that has expired. */
-  static Request createLookup(byte[] key) {
-    return of(
-        Command.createInternal(keyspace -> Reply.integer(keyspace.getVersion(key))),
-        RequestBody.NO_ARGUMENTS,
-        HashSlots.computeSlot(key));
+  /** Keeps this request from moving to a fork, and returns it. */
+  Request confineToLoop(boolean allowsDryRun) {
+    isLoopTask = true;
+    hasDryRun = allowsDryRun;
+    return this;
   }
 
   public int getSlot() {

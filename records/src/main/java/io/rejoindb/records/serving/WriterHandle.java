@@ -40,17 +40,17 @@ public final class WriterHandle {
 
     /** Adds a task that is rolled back and repeated if it misses the cache. */
     public void addTask(Consumer<KeyspaceWriter> task) {
-      addRequests(List.of(Request.createLoopTask(() -> task.accept(keyspace))));
+      addRequests(List.of(InternalRequests.createLoopTask(() -> task.accept(keyspace))));
     }
 
     /** Adds tasks that change nothing but their argument, so that dry runs can find their rows. */
     public void addPrefetchedTasks(List<Consumer<KeyspaceWriter>> tasks) {
-      addRequests(tasks.stream().map(Request::createPrefetchedTask).toList());
+      addRequests(tasks.stream().map(InternalRequests::createPrefetchedTask).toList());
     }
 
     /** Adds a lookup, which deletes {@code key} if it has expired. */
     public void addLookup(byte[] key) {
-      addRequests(List.of(Request.createLookup(key)));
+      addRequests(List.of(InternalRequests.createLookup(key)));
     }
 
     private void addRequests(List<Request> requests) {

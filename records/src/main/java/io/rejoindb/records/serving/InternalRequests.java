@@ -1,0 +1,50 @@
+package io.rejoindb.records.serving;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.function.Consumer;
+
+/** The requests that the leader queues for its own write executor. */
+final class InternalRequests {
+  private static final byte[] LOOKUP_NAME = "RJ.VERSION".getBytes(US_ASCII);
+  private static final Command LOOKUP = requireNonNull(CommandTable.find(LOOKUP_NAME));
+
+  private InternalRequests() {}
+
+  /**
+   * Creates a request that runs {@code task} on the executor's loop, and again after a cache miss.
+   */
+  static Request createLoopTask(Runnable task) {
+    return createTask(_ -> task.run()).confineToLoop(false);
+  }
+
+  /**
+   * Like {@link #createLoopTask}, for a {@code task} that may also run in a dry run, on a worker.
+   */
+  static Request createPrefetchedTask(Consumer<KeyspaceWriter> task) {
+    return createTask(task).confineToLoop(true);
+  }
+
+  /**
+   * Creates a request that looks {@code key} up, which deletes its record if that has expired. It
+   * has a first key, so that one fetch finds the records of many.
+   */
+  static Request createLookup(byte[] key) {
+    return Request.of(LOOKUP, new byte[][] {LOOKUP_NAME, key}, HashSlots.computeSlot(key));
+  }
+
+  private static Request createTask(Consumer<KeyspaceWriter> task) {
+    Command command =
+        Command.createInternal(keyspace -> {
+          task.accept(keyspace);
+          return Reply.OK;
+        });
+    return Request.of(command, RequestBody.NO_ARGUMENTS, Request.NO_SLOT);
+  }
+}
