@@ -79,9 +79,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     flowControl = new FlowControl(channel, client, reader, writer);
     forwarding = new ForwardingClient(client, this::abort);
     router = createRouter();
-    loopSelector =
-        new LoopSelector(
-            client, bulkDetector, () -> pipelineRefusal.isActive() || router.isRefusing());
+    loopSelector = new LoopSelector(context.loops(), id, bulkDetector, this::mayMove);
   }
 
   @Override
@@ -321,7 +319,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       startExchange(exchange);
     }
     if (commandCount > 0) {
-      loopSelector.recordCommand();
+      loopSelector.recordCommands(commandCount);
       loop.getMetrics().addCount(FrontendCounter.COMMANDS, commandCount);
       context.loops().recordCommands(loop, commandCount, startNanos);
     }
@@ -367,6 +365,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
       advance();
     }
+  }
+
+  private boolean mayMove() {
+    return client.role != null && !pipelineRefusal.isActive() && !router.isRefusing();
   }
 
   private void moveToLoop(ConnectionLoop target) {

@@ -5,6 +5,7 @@ import io.rejoindb.server.transport.Channels;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ final class ConnectionLoops {
   private final List<ConnectionLoop> allLoops;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
+  private final AtomicLong busyConnectionCount = new AtomicLong();
   private volatile boolean isLoadHeavy;
   private volatile boolean isGroupHot;
   private long windowStartNanos;
@@ -69,6 +71,14 @@ final class ConnectionLoops {
     return isLoadHeavy || isGroupHot
         ? workerLoops.get((int) (2 * connectionId % workerLoops.size()))
         : coreLoop;
+  }
+
+  /**
+   * Returns the number by which a busy connection chooses its loop instead of its id. Consecutive
+   * numbers spread a few busy connections evenly, whatever idle ones have the ids between theirs.
+   */
+  long takeBusyConnectionNumber() {
+    return busyConnectionCount.getAndIncrement();
   }
 
   /** Returns the loop for a connection whose large requests would delay the others on its loop. */

@@ -8,32 +8,41 @@ import org.jspecify.annotations.Nullable;
 /** Decides when one connection moves to another event loop. Confined to its present loop. */
 final class LoopSelector {
   private static final long MOVE_TIMEOUT_MILLIS = 100;
+  private static final long BUSY_COMMAND_COUNT = 10_000;
 
-  private final ClientState client;
+  private final ConnectionLoops loops;
   private final BulkDetector bulkDetector;
-  private final BooleanSupplier isRefusing;
+  private final BooleanSupplier mayMove;
   private @Nullable ScheduledFuture<?> moveTimer;
-  private boolean hasReceivedCommand;
+  private long commandCount;
+  private long loopNumber;
 
-  LoopSelector(ClientState client, BulkDetector bulkDetector, BooleanSupplier isRefusing) {
-    this.client = client;
+  LoopSelector(
+      ConnectionLoops loops,
+      long connectionId,
+      BulkDetector bulkDetector,
+      BooleanSupplier mayMove) {
+    this.loops = loops;
     this.bulkDetector = bulkDetector;
-    this.isRefusing = isRefusing;
+    this.mayMove = mayMove;
+    loopNumber = connectionId;
   }
 
-  void recordCommand() {
-    hasReceivedCommand = true;
+  void recordCommands(int count) {
+    if (commandCount < BUSY_COMMAND_COUNT && commandCount + count >= BUSY_COMMAND_COUNT) {
+      loopNumber = loops.takeBusyConnectionNumber();
+    }
+    commandCount += count;
   }
 
-  /** A connection stays on {@code loop} until it has authenticated, and while a refusal lasts. */
+  /** Returns null if the connection should stay on {@code loop}. */
   @Nullable ConnectionLoop findMoveTarget(ConnectionLoop loop) {
-    ConnectionLoops loops = client.context.loops();
+
     ConnectionLoop target =
-        bulkDetector.isBulk() ? loops.chooseBulkLoop(client.id) : loops.chooseLoop(client.id);
+        bulkDetector.isBulk() ? loops.chooseBulkLoop(loopNumber) : loops.chooseLoop(loopNumber);
     return !target.equals(loop)
-            && (hasReceivedCommand || bulkDetector.isBulk())
-            && client.role != null
-            && !isRefusing.getAsBoolean()
+            && (commandCount > 0 || bulkDetector.isBulk())
+            && mayMove.getAsBoolean()
         ? target
         : null;
   }

@@ -56,6 +56,23 @@ class ConnectionLoopsTest {
     assertThat(detector.isBulk()).isFalse();
   }
 
+  @Test
+  void busyConnectionsSpreadOverTheLoopsWhateverTheirIds() {
+    ConnectionLoops twoLoops = new ConnectionLoops(channel.eventLoop(), 2);
+    ConnectionLoop coreLoop = twoLoops.getCoreLoop();
+    twoLoops.recordWork(coreLoop, 10_000, System.nanoTime());
+    LoopSelector first = new LoopSelector(twoLoops, 2, new BulkDetector(false, 0), () -> true);
+    LoopSelector second = new LoopSelector(twoLoops, 4, new BulkDetector(false, 0), () -> true);
+
+    first.recordCommands(1);
+    second.recordCommands(1);
+    assertThat(first.findMoveTarget(coreLoop)).isEqualTo(second.findMoveTarget(coreLoop));
+
+    first.recordCommands(10_000);
+    second.recordCommands(10_000);
+    assertThat(first.findMoveTarget(coreLoop)).isNotEqualTo(second.findMoveTarget(coreLoop));
+  }
+
   private void runLoad(int... requestCountPerSecond) {
     for (int requestCount : requestCountPerSecond) {
       loops.recordWork(loops.chooseLoop(1), requestCount, System.nanoTime());
