@@ -10,11 +10,13 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.dns.HostResolver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -26,7 +28,11 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -36,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends one blocking HTTP request to one process, over TLS if the configuration says so. */
 public final class HttpTransport {
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final HostResolver SHARED_RESOLVER =
+      new HostResolver((name, _) -> List.of(InetAddress.getAllByName(name)), Duration.ZERO);
 
   /** A response with any status code. */
   public record Response(int statusCode, String body) {
@@ -50,8 +58,14 @@ public final class HttpTransport {
 
   private final ClusterId clusterId;
   private final @Nullable SSLSocketFactory tlsSocketFactory;
+  private final HostResolver resolver;
 
   public HttpTransport(ClusterConfig config) {
+    this(config, SHARED_RESOLVER);
+  }
+
+  HttpTransport(ClusterConfig config, HostResolver resolver) {
+    this.resolver = resolver;
     clusterId = config.getClusterId();
     tlsSocketFactory =
         config.findTlsFiles().map(files -> createSocketFactory(files.caFile())).orElse(null);
@@ -59,6 +73,7 @@ public final class HttpTransport {
 
   /** Sends {@code request} to the process {@code name}, whose base port is in {@code address}. */
   public Response send(MemberName name, Address address, Request request) throws IOException {
+    waitForLookup(address.host(), request.timeout());
     HttpURLConnection connection = openConnection(address, request);
     try {
       connection.setRequestProperty(Endpoints.CLUSTER_HEADER, clusterId.toString());
@@ -83,6 +98,20 @@ public final class HttpTransport {
       case UnknownHostException _ -> "the host name does not resolve";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     };
+  }
+
+  /** Fills the JVM's cache, because {@link HttpURLConnection}'s own lookup has no timeout. */
+  private void waitForLookup(String host, Duration timeout) throws IOException {
+    try {
+      resolver.resolveHostWithoutFallback(host).get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new IOException("the DNS lookup of " + host + " timed out", e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted during the DNS lookup of " + host, e);
+    }
   }
 
   private HttpURLConnection openConnection(Address address, Request request) throws IOException {

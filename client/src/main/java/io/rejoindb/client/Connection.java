@@ -55,10 +55,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     // Connecting in a later task keeps a synchronous failure from re-entering the caller.
     context
         .resources()
-        .getHostLookups()
+        .getHostResolver()
         .resolveHost(address.host())
         .thenAcceptAsync(
-            ip -> connect(new InetSocketAddress(ip, address.port()), handshake),
+            ips -> connect(new InetSocketAddress(ips.get(0), address.port()), handshake),
             context.eventLoop())
         .exceptionallyAsync(
             failure -> {

@@ -9,7 +9,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
+import io.rejoindb.dns.HostResolver;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -19,10 +20,13 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads of one client. All are daemon threads, and start on first use. */
 final class IoResources implements AutoCloseable {
+  private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(200);
+
   private final EventLoopGroup eventLoopGroup;
   private final ExecutorService lookupExecutor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("rejoindb-client-lookup", true));
-  private final HostLookups hostLookups = new HostLookups(lookupExecutor, InetAddress::getByName);
+  private final HostResolver hostResolver =
+      new HostResolver(new CacheBypassingNameService(), MIN_LOOKUP_INTERVAL);
 
   @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
   IoResources(int ioThreadCount) {
@@ -45,8 +49,8 @@ final class IoResources implements AutoCloseable {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
-  HostLookups getHostLookups() {
-    return hostLookups;
+  HostResolver getHostResolver() {
+    return hostResolver;
   }
 
   /** Returns the executor for the seed supplier, which may block. */
@@ -57,6 +61,7 @@ final class IoResources implements AutoCloseable {
   @Override
   public void close() {
     lookupExecutor.shutdownNow();
+    hostResolver.close();
     eventLoopGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 }

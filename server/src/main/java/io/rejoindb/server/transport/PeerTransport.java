@@ -12,6 +12,7 @@ import io.netty.util.concurrent.Future;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.dns.HostResolver;
 import io.rejoindb.storage.disk.DescriptorBudget;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +42,8 @@ public final class PeerTransport implements PeerConnector {
   private final Credentials credentials;
   private final TransportSecurity security;
   private final Duration handshakeTimeout;
-  private final HostResolver resolver = new HostResolver();
+  private final HostResolver resolver =
+      new HostResolver((name, _) -> UncachedDns.lookUpHost(name), Duration.ZERO);
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
   private final AtomicIntegerArray connectionCounts =

@@ -1,0 +1,32 @@
+package io.rejoindb.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class CacheBypassingNameServiceTest {
+  private static final Path HOSTS_FILE = Path.of(System.getProperty("jdk.net.hosts.file"));
+
+  @Test
+  void followsAnAddressChangeThatTheJvmCacheHides() throws IOException {
+    var service = new CacheBypassingNameService(false);
+    Files.writeString(HOSTS_FILE, "127.0.0.2 orders.test\n");
+    assertThat(service.lookUpName("orders.test", 0).get(0).getHostAddress()).isEqualTo("127.0.0.2");
+
+    Files.writeString(HOSTS_FILE, "127.0.0.3 orders.test Orders.test\n");
+
+    assertThat(service.lookUpName("orders.test", 1).get(0).getHostAddress()).isEqualTo("127.0.0.3");
+    assertThat(InetAddress.getAllByName("orders.test")[0].getHostAddress()).isEqualTo("127.0.0.2");
+  }
+
+  @Test
+  void keepsTheSpellingForAHostsFile() throws IOException {
+    Files.writeString(HOSTS_FILE, "127.0.0.2 shipments.test\n");
+
+    assertThat(new CacheBypassingNameService().lookUpName("shipments.test", 1)).hasSize(1);
+  }
+}
