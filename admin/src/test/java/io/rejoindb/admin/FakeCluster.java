@@ -173,7 +173,7 @@ public final class FakeCluster implements ProcessGateway {
     String json =
         Json.format(
             new ProcessStatus(
-                name, process.state, process.detail, cores, null, process.configuration, null));
+                name, process.state, process.detail, cores, null, process.traffic, process.usage, process.configuration, null));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

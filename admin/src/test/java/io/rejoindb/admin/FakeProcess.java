@@ -2,6 +2,8 @@ package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.RecentTraffic;
+import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AdmissionRecord;
@@ -44,6 +46,8 @@ public final class FakeProcess {
   public long lastIndex;
   public RecoveryObstacle obstacle;
   public Long clockSkewMicros;
+  public RecentTraffic traffic;
+  public ResourceUsage usage;
 
   FakeProcess(MemberName name, MemberKind kind, Address address) {
     this.name = name;

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
  * @param cores one entry for each group whose consensus core runs in the process
+ * @param traffic null from a witness, and from release 0.1.0
+ * @param usage null until it has been measured, and from release 0.1.0
  * @param configuration null from release 0.1.0
  * @param slots null from a witness, and from release 0.1.0
  */
@@ -21,6 +23,8 @@ public record ProcessStatus(
     String detail,
     List<Core> cores,
     @Nullable SnapshotCopy snapshotCopy,
+    @Nullable RecentTraffic traffic,
+    @Nullable ResourceUsage usage,
     @Nullable ProcessConfiguration configuration,
     @Nullable SlotsReport slots) {
   /** The state of the process as a whole. */

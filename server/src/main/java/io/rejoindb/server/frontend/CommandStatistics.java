@@ -2,10 +2,12 @@ package io.rejoindb.server.frontend;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +34,20 @@ final class CommandStatistics {
   private static final int CALLS_OFFSET = 0;
   private static final int NANOS_OFFSET = 1;
   private static final int ERRORS_OFFSET = 2;
-  private static final int FIELD_COUNT = 3;
+  private static final int REJECTIONS_OFFSET = 3;
+  private static final int FIELD_COUNT = 4;
+
+  /** The error codes of a command that was not executed. */
+  private static final Set<String> REJECTION_CODES =
+      Set.of(
+          "MOVED",
+          "NOTAPPLIED",
+          "NOAUTH",
+          "NOPERM",
+          "CROSSSLOT",
+          "WRONGCLUSTER",
+          "WRONGGROUP",
+          "ROLLEDBACK");
 
   private final AtomicLongArray values = new AtomicLongArray(NAMES.size() * FIELD_COUNT);
 
@@ -44,12 +59,17 @@ final class CommandStatistics {
     return NAMES.get(commandIndex);
   }
 
-  void recordCall(int commandIndex, long latencyNanos, boolean isError) {
-    addValue(commandIndex * FIELD_COUNT + CALLS_OFFSET, 1);
-    addValue(commandIndex * FIELD_COUNT + NANOS_OFFSET, latencyNanos);
-    if (isError) {
+  /** As in Valkey, a rejected command counts as no call. */
+  void recordCall(int commandIndex, long latencyNanos, Reply reply) {
+    if (reply instanceof Reply.SimpleError error) {
+      if (REJECTION_CODES.contains(error.code())) {
+        addValue(commandIndex * FIELD_COUNT + REJECTIONS_OFFSET, 1);
+        return;
+      }
       addValue(commandIndex * FIELD_COUNT + ERRORS_OFFSET, 1);
     }
+    addValue(commandIndex * FIELD_COUNT + CALLS_OFFSET, 1);
+    addValue(commandIndex * FIELD_COUNT + NANOS_OFFSET, latencyNanos);
   }
 
   /** Returns the lines of {@code INFO commandstats} for the sum of {@code parts}. */
@@ -57,17 +77,19 @@ final class CommandStatistics {
     List<String> lines = new ArrayList<>();
     for (int index = UNKNOWN_INDEX + 1; index < NAMES.size(); index++) {
       long callCount = sumValues(parts, index * FIELD_COUNT + CALLS_OFFSET);
-      if (callCount > 0) {
+      long rejectionCount = sumValues(parts, index * FIELD_COUNT + REJECTIONS_OFFSET);
+      if (callCount > 0 || rejectionCount > 0) {
         long micros =
             Long.divideUnsigned(sumValues(parts, index * FIELD_COUNT + NANOS_OFFSET), 1_000);
         lines.add(
             String.format(
                 Locale.ROOT,
-                "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=0,failed_calls=%d",
+                "cmdstat_%s:calls=%d,usec=%d,usec_per_call=%.2f,rejected_calls=%d,failed_calls=%d",
                 NAMES.get(index),
                 callCount,
                 micros,
-                (double) micros / callCount,
+                (double) micros / Math.max(1, callCount),
+                rejectionCount,
                 sumValues(parts, index * FIELD_COUNT + ERRORS_OFFSET)));
       }
     }

@@ -41,8 +41,7 @@ final class ExchangeRecorder {
 
   void recordExchange(ClientState client, Exchange exchange, Reply reply, long nowNanos) {
     long latencyNanos = nowNanos - exchange.getArrivalNanos();
-    commandStatistics.recordCall(
-        exchange.getCommandIndex(), latencyNanos, reply instanceof Reply.SimpleError);
+    commandStatistics.recordCall(exchange.getCommandIndex(), latencyNanos, reply);
     if (!exchange.hasMeasuredRequest()) {
       return;
     }

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
@@ -53,6 +54,7 @@ public final class Frontend {
   private final ConnectionLoops loops;
   private final EventLoop coreLoop;
   private final Consumer<Channel> tlsInitializer;
+  private final TrafficWindow trafficWindow;
 
   // Confined to the core's event loop.
   private @Nullable Channel listener;
@@ -73,6 +75,7 @@ public final class Frontend {
     this.loops = loops;
     this.tlsInitializer = tlsInitializer;
     coreLoop = loops.getCoreLoop().getEventLoop();
+    trafficWindow = new TrafficWindow(loops.getCoreLoop()::getNanos, loops::sumMetrics);
 
     context =
         new FrontendContext(
@@ -188,6 +191,8 @@ public final class Frontend {
         binding.channel().closeFuture().addListener(_ -> eviction.cancel(false));
         var sampling = new CommitRateMonitor(loops).start(context.replica());
         binding.channel().closeFuture().addListener(_ -> sampling.cancel(false));
+        var advancing = trafficWindow.scheduleAdvances(coreLoop);
+        binding.channel().closeFuture().addListener(_ -> advancing.cancel(false));
       }
     });
   }
@@ -227,6 +232,10 @@ public final class Frontend {
   /** Must be called on the core's event loop. */
   public void countForwardedRequest() {
     loops.getCoreLoop().getMetrics().addCount(FrontendCounter.REQUESTS_FORWARDED, 1);
+  }
+
+  public RecentTraffic getRecentTraffic() {
+    return trafficWindow.getTraffic();
   }
 
   public FrontendMetrics getMetrics() {

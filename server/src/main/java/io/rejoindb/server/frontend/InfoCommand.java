@@ -39,12 +39,13 @@ final class InfoCommand implements LocalCommand.Handler {
   }
 
   /**
-   * Keys with an expiry time are not counted, but exporters skip a line without all three fields.
+   * Keys with an expiry time are not counted. redis_exporter discards a line without {@code
+   * expires}, so -1 stands for unknown.
    */
   private static List<String> describeKeyspace(KeyspaceUsage usage) {
     return usage.keyCount() == 0
         ? List.of()
-        : List.of("db0:keys=" + usage.keyCount() + ",expires=0,avg_ttl=0");
+        : List.of("db0:keys=" + usage.keyCount() + ",expires=-1");
   }
 
   private static Map<String, List<String>> selectSections(

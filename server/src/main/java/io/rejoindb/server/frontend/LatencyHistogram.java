@@ -1,11 +1,20 @@
 package io.rejoindb.server.frontend;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Counts latencies in buckets whose bounds double. One thread records; any thread reads. */
+/**
+ * Counts latencies in buckets that are at most 12.5% wide. One thread records; any thread reads.
+ */
 public final class LatencyHistogram {
-  /** The last bucket has no upper bound. */
-  public static final int BUCKET_COUNT = 20;
+  private static final int MANTISSA_BITS = 3;
+
+  /** The upper bound of a bucket whose index is a multiple of this is a power of two. */
+  public static final int BUCKETS_PER_DOUBLING = 1 << MANTISSA_BITS;
+
+  /** The last bucket also counts all latencies above its bound. */
+  public static final int BUCKET_COUNT = 18 * BUCKETS_PER_DOUBLING + 2;
 
   private static final int FIRST_BOUND_SHIFT = 15;
   private static final int SUM_INDEX = BUCKET_COUNT;
@@ -14,9 +23,10 @@ public final class LatencyHistogram {
 
   LatencyHistogram() {}
 
-  /** Returns the exclusive upper bound of a bucket other than the last: 33 µs to 8.6 s. */
+  /** Returns the exclusive upper bound of a bucket: 33 µs to 9.7 s. */
   public static long getUpperBoundNanos(int bucketIndex) {
-    return 1L << (FIRST_BOUND_SHIFT + bucketIndex);
+    long mantissa = BUCKETS_PER_DOUBLING + (long) (bucketIndex % BUCKETS_PER_DOUBLING);
+    return mantissa << (FIRST_BOUND_SHIFT - MANTISSA_BITS + bucketIndex / BUCKETS_PER_DOUBLING);
   }
 
   /** Returns the count of one bucket, without those below it. */
@@ -29,8 +39,7 @@ public final class LatencyHistogram {
   }
 
   void recordLatency(long nanos) {
-    int bucketIndex = Long.SIZE - Long.numberOfLeadingZeros(nanos >>> FIRST_BOUND_SHIFT);
-    addValue(Math.min(bucketIndex, BUCKET_COUNT - 1), 1);
+    addValue(computeBucketIndex(nanos), 1);
     addValue(SUM_INDEX, nanos);
   }
 
@@ -38,6 +47,28 @@ public final class LatencyHistogram {
     for (int index = 0; index < values.length(); index++) {
       addValue(index, other.values.getOpaque(index));
     }
+  }
+
+  /** Returns the positive increases over {@code earlier}, by upper bound in microseconds. */
+  Map<Long, Long> subtractCounts(LatencyHistogram earlier) {
+    Map<Long, Long> countsByMicros = new HashMap<>();
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      long count = getCount(index) - earlier.getCount(index);
+      if (count > 0) {
+        countsByMicros.put(Math.ceilDiv(getUpperBoundNanos(index), 1_000), count);
+      }
+    }
+    return countsByMicros;
+  }
+
+  private static int computeBucketIndex(long nanos) {
+    if (nanos < 1L << FIRST_BOUND_SHIFT) {
+      return 0;
+    }
+    int exponent = Long.SIZE - 1 - Long.numberOfLeadingZeros(nanos);
+    int fraction = (int) (nanos >>> (exponent - MANTISSA_BITS)) - BUCKETS_PER_DOUBLING;
+    return Math.min(
+        1 + (exponent - FIRST_BOUND_SHIFT) * BUCKETS_PER_DOUBLING + fraction, BUCKET_COUNT - 1);
   }
 
   private void addValue(int index, long amount) {

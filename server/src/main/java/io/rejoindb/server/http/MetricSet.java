@@ -49,12 +49,16 @@ final class MetricSet {
 
   void addHistogram(String name, String help, Labels labels, LatencyHistogram histogram) {
     ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
-    int lastIndex = LatencyHistogram.BUCKET_COUNT - 1;
-    for (int index = 0; index < lastIndex; index++) {
-      buckets.bucket(
-          LatencyHistogram.getUpperBoundNanos(index) / NANOS_PER_SECOND, histogram.getCount(index));
+    long count = 0;
+    for (int index = 0; index < LatencyHistogram.BUCKET_COUNT; index++) {
+      count += histogram.getCount(index);
+      // Each exported bucket is a time series, so only the powers of two are exported.
+      if (index % LatencyHistogram.BUCKETS_PER_DOUBLING == 0) {
+        buckets.bucket(LatencyHistogram.getUpperBoundNanos(index) / NANOS_PER_SECOND, count);
+        count = 0;
+      }
     }
-    buckets.bucket(Double.POSITIVE_INFINITY, histogram.getCount(lastIndex));
+    buckets.bucket(Double.POSITIVE_INFINITY, count);
     var dataPoint =
         HistogramDataPointSnapshot.builder()
             .labels(labels)

@@ -1,6 +1,7 @@
 package io.rejoindb.server.http;
 
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;
@@ -12,6 +13,10 @@ public interface MetricSources {
   Optional<StorageMetrics> findStorageMetrics();
 
   default Optional<FrontendMetrics> findFrontendMetrics() {
+    return Optional.empty();
+  }
+
+  default Optional<RecentTraffic> findRecentTraffic() {
     return Optional.empty();
   }
 

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.frontend.FrontendCounter;
@@ -22,6 +23,7 @@ import io.rejoindb.server.volume.TransferProgress;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -56,8 +58,15 @@ final class Metrics {
                 "When the TLS certificate in use, or one of its issuers, expires, since the epoch.",
                 labels,
                 time.getEpochSecond()));
+    Optional.ofNullable(status.usage())
+        .ifPresent(new ResourceMetrics(metrics.samples, labels)::addUsage);
     for (ProcessStatus.Core core : status.cores()) {
-      metrics.addCore(labels.add("group", core.group().toString()), core.status());
+      Labels coreLabels = labels.add("group", core.group().toString());
+      metrics.addCore(coreLabels, core.status());
+      core.status().health().stream()
+          .filter(health -> health.peer().name().equals(status.name()))
+          .findFirst()
+          .ifPresent(health -> metrics.addHealth(coreLabels, health));
     }
     sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
     sources.findFrontendMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
@@ -119,6 +128,29 @@ final class Metrics {
             true);
       }
     }
+  }
+
+  private void addHealth(Labels labels, MemberHealth health) {
+    samples.addFlag(
+        "slow",
+        "1 if the process finds itself much slower than its peers.",
+        labels,
+        health.degradedReason() != null);
+    Map.of(
+            "sync",
+            health.latencies().syncNanos(),
+            "round_trip",
+            health.latencies().roundTripNanos(),
+            "retransmission",
+            health.latencies().retransmissionNanos(),
+            "scheduling",
+            health.latencies().schedulingNanos())
+        .forEach((cause, nanos) ->
+            samples.addGauge(
+                "delay_seconds",
+                "Recent median of a delay that the process measures.",
+                labels.add("cause", cause),
+                nanos / MetricSet.NANOS_PER_SECOND));
   }
 
   private void addLeader(Labels labels, ReplicaStatus core) {

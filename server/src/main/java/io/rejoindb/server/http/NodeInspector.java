@@ -33,10 +33,12 @@ final class NodeInspector {
 
   private final NodeHandle node;
   private final MetricSources metricSources;
+  private final ResourceMonitor resourceMonitor;
 
   NodeInspector(NodeHandle node, MetricSources metricSources) {
     this.metricSources = metricSources;
     this.node = node;
+    resourceMonitor = new ResourceMonitor(() -> ResourceReader.readUsage(node));
   }
 
   ProcessStatus getStatus() {
@@ -60,6 +62,8 @@ final class NodeInspector {
         state.reason(),
         cores,
         snapshotCopy,
+        metricSources.findRecentTraffic().orElse(null),
+        resourceMonitor.findUsage().orElse(null),
         getConfiguration(),
         findSlotsReport());
   }

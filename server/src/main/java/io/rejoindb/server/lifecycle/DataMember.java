@@ -3,6 +3,7 @@ package io.rejoindb.server.lifecycle;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
@@ -196,6 +197,11 @@ final class DataMember implements Member {
   @Override
   public Optional<FrontendMetrics> findFrontendMetrics() {
     return Optional.of(frontend.getMetrics());
+  }
+
+  @Override
+  public Optional<RecentTraffic> findRecentTraffic() {
+    return Optional.of(frontend.getRecentTraffic());
   }
 
   @Override

@@ -29,6 +29,7 @@ import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.transport.TransportSecurity;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -192,6 +193,11 @@ final class Node implements NodeHandle {
   @Override
   public ClusterConfig getConfig() {
     return config;
+  }
+
+  @Override
+  public Path getVolumeDirectory() {
+    return options.volumeDirectory().toAbsolutePath();
   }
 
   @Override

@@ -40,7 +40,7 @@ final class Supervisor {
     this.node = node;
     this.member = member;
     this.signals = node.getSignals();
-    this.directory = node.getOptions().volumeDirectory().toAbsolutePath();
+    this.directory = node.getVolumeDirectory();
     this.listeners = new Listeners(node, member);
     this.reloaders =
         List.of(

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.server.transport.PeerTransport;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,6 +25,8 @@ public interface NodeHandle {
   ClusterConfig getConfig();
 
   MemberName getName();
+
+  Path getVolumeDirectory();
 
   /** Returns the advertised host and base port. */
   Address getAddress();

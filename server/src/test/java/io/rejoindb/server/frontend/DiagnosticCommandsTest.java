@@ -3,6 +3,7 @@ package io.rejoindb.server.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.records.keyspace.RecordLimits;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,8 +46,29 @@ class DiagnosticCommandsTest extends FrontendTestBase {
     assertThat(client.call("INFO commandstats"))
         .containsPattern("cmdstat_set:calls=2,.*failed_calls=0")
         .containsPattern("cmdstat_incr:calls=1,.*failed_calls=1");
-    assertThat(client.call("INFO")).contains("# Keyspace\r\ndb0:keys=2,").doesNotContain("cmdstat");
+    assertThat(client.call("INFO"))
+        .contains("# Keyspace\r\ndb0:keys=2,expires=-1\r\n")
+        .doesNotContain("cmdstat");
     assertThat(client.callAll("MULTI", "INFO", "EXEC").getLast()).contains("# Server");
+  }
+
+  @Test
+  void countsARedirectedCommandAsRejected() throws IOException {
+    startLeader();
+    assertThat(client.call("GET {a}1")).startsWith("-MOVED");
+
+    assertThat(client.call("INFO commandstats"))
+        .contains("cmdstat_get:calls=0,usec=0,usec_per_call=0.00,rejected_calls=1,failed_calls=0");
+  }
+
+  @Test
+  void retainsNoKeyAboveTheSizeLimit() throws IOException {
+    startLeader();
+    String command = "GET {b}" + "k".repeat(RecordLimits.MAX_KEY_BYTES);
+    assertThat(client.callAll(command, command, command))
+        .allMatch(reply -> reply.startsWith("-ERR"));
+
+    assertThat(client.call("RJ.HOTKEYS")).isEqualTo("[]");
   }
 
   @Test
