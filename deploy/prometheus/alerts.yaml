@@ -39,6 +39,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "More than 1% of the fsyncs of {{ $labels.member }} take over 10 ms"
+      - alert: RejoindbSlowMember
+        expr: rejoindb_slow == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} is much slower than its peers; rejoindb_delay_seconds has the cause"
+      - alert: RejoindbLowDiskSpace
+        expr: rejoindb_disk_free_bytes / rejoindb_disk_size_bytes < 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.member }} has {{ $value | humanizePercentage }} free"
+      - alert: RejoindbTokenLimit
+        expr: rejoindb_token_bytes / rejoindb_token_limit_bytes > 0.8
+        labels: {severity: ticket}
+        annotations:
+          summary: "The tokens of {{ $labels.member }} take {{ $value | humanizePercentage }} of their limit"
       - alert: RejoindbClockSkew
         expr: abs(rejoindb_clock_skew_seconds) > 1
         for: 5m

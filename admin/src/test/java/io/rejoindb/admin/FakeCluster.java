@@ -6,6 +6,7 @@ import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
@@ -19,6 +20,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.Latencies;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -29,6 +31,7 @@ import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
@@ -59,7 +62,7 @@ public final class FakeCluster implements ProcessGateway {
   public final List<SentAction> sentActions = new CopyOnWriteArrayList<>();
   public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
   public SlotUsageReport slotUsage = new SlotUsageReport(0, List.of());
-  public Consumer<MemberName> onObserve = _ -> {};
+  public volatile Consumer<MemberName> onObserve = _ -> {};
   public Predicate<SentAction> acceptsAction = _ -> true;
 
   private final ClusterLayout layout;
@@ -146,6 +149,33 @@ public final class FakeCluster implements ProcessGateway {
     getProcess(lostMember).running = false;
   }
 
+  /** Makes the first {@code reporterCount} members of its group find {@code dataMember} slow. */
+  public void reportSlowSyncs(String dataMember, int reporterCount) {
+    FakeProcess member = getProcess(dataMember);
+    var health =
+        new MemberHealth(
+            createFollower(member).peer(),
+            new Latencies(90_000_000, 0, 0, 0),
+            "its syncs take 90 ms");
+    getProcesses(client.getGroupOf(member.name)).stream()
+        .limit(reporterCount)
+        .forEach(process -> process.health = List.of(health));
+  }
+
+  /** Makes {@code dataMember} report 10 s of writes with one latency. */
+  public void reportWrites(String dataMember, long writesPerSecond, long latencyMillis) {
+    getProcess(dataMember).traffic =
+        new RecentTraffic(10_000, Map.of(), Map.of(1_000 * latencyMillis, 10 * writesPerSecond), 0);
+  }
+
+  /** Stops a data member, or a witness in all its groups. */
+  public void stopProcess(String member) {
+    MemberName name = new MemberName(member);
+    layout
+        .getGroupsOf(name)
+        .forEach(group -> processesByGroup.get(group).get(name).running = false);
+  }
+
   @Override
   public Map<MemberName, Address> readAddresses() {
     return addresses;
@@ -173,7 +203,15 @@ public final class FakeCluster implements ProcessGateway {
     String json =
         Json.format(
             new ProcessStatus(
-                name, process.state, process.detail, cores, null, process.traffic, process.usage, process.configuration, null));
+                name,
+                process.state,
+                process.detail,
+                cores,
+                null,
+                process.traffic,
+                process.usage,
+                process.configuration,
+                null));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 
@@ -249,7 +287,7 @@ public final class FakeCluster implements ProcessGateway {
         followers,
         process.obstacle,
         process.clockSkewMicros,
-        List.of());
+        process.health);
   }
 
   private static FollowerStatus createFollower(FakeProcess process) {

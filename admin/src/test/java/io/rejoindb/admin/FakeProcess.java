@@ -18,6 +18,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class FakeProcess {
   public long lastIndex;
   public RecoveryObstacle obstacle;
   public Long clockSkewMicros;
+  public List<MemberHealth> health = List.of();
   public RecentTraffic traffic;
   public ResourceUsage usage;
 

@@ -18,7 +18,6 @@ import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.PasswordHashes;
-import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -107,15 +106,22 @@ public final class DashboardServer implements AutoCloseable {
 
   private Content routePath(String path) throws IOException {
     Matcher eventsPath = EVENTS_PATH.matcher(path);
-    int groupIndex =
-        eventsPath.matches() ? Integer.parseInt(eventsPath.group(1)) : Integer.MAX_VALUE;
-    if (client.getConfig().getLayout().hasGroup(new GroupId(groupIndex))) {
-      return new Content(
-          200, "application/json", Json.format(fetchEvents(getStatus().groups().get(groupIndex))));
+    if (eventsPath.matches()) {
+      return getStatus().groups().stream()
+          .filter(group -> group.id().toString().equals(eventsPath.group(1)))
+          .findFirst()
+          .map(group -> new Content(200, "application/json", Json.format(fetchEvents(group))))
+          .orElseGet(() -> new Content(404, "text/plain", "no such group"));
     }
     return switch (path) {
       case "/" -> readResource("index.html", "text/html");
-      case "/dashboard.js" -> readResource("dashboard.js", "text/javascript");
+      case "/dashboard.js",
+          "/elements.js",
+          "/formats.js",
+          "/groups.js",
+          "/members.js",
+          "/overview.js" ->
+          readResource(path.substring(1), "text/javascript");
       case "/dashboard.css" -> readResource("dashboard.css", "text/css");
       case "/status" -> new Content(200, "application/json", Json.format(getStatus()));
       default -> new Content(404, "text/plain", "no such path");

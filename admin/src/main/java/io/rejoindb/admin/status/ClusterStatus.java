@@ -10,6 +10,7 @@ public record ClusterStatus(
     int groupCount,
     int availableGroupCount,
     int healthyGroupCount,
+    List<Problem> problems,
     List<GroupStatus> groups) {
   public static ClusterStatus create(
       String cluster, ClusterId clusterId, List<GroupStatus> groups) {
@@ -19,6 +20,7 @@ public record ClusterStatus(
         groups.size(),
         (int) groups.stream().filter(GroupStatus::available).count(),
         (int) groups.stream().filter(GroupStatus::healthy).count(),
+        ProblemAnalysis.listProblems(groups),
         groups);
   }
 

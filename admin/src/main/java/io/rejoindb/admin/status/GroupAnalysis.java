@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -75,6 +76,8 @@ public final class GroupAnalysis {
         view.getOwnership().moves(),
         leader.core().commitPosition().index(),
         members,
+        Optional.ofNullable(leader.report().standby()).map(Peer::name).orElse(null),
+        GroupTraffic.sumMembers(view),
         findFormat(),
         findSettings());
   }
@@ -109,6 +112,8 @@ public final class GroupAnalysis {
             .map(responder -> responder.core().commitPosition().index())
             .reduce(LogIndex.ZERO, LogIndex::max),
         members,
+        null,
+        GroupTraffic.sumMembers(view),
         findFormat(),
         findSettings());
   }

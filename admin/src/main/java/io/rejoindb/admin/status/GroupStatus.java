@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param obstacle the kind of obstacle of an unavailable group, if a member reported one
  * @param reason the state in one or two sentences
  * @param advice what the operator should do; empty if nothing
+ * @param standby the successor that the leader has named
  * @param format the active format, if a member reported it
  * @param settings the replicated settings, if a member reported any
  */
@@ -44,6 +45,8 @@ public record GroupStatus(
     List<SlotMove> moves,
     LogIndex commitIndex,
     List<MemberStatus> members,
+    @Nullable MemberName standby,
+    @Nullable GroupTraffic traffic,
     @Nullable GroupFormat format,
     @Nullable GroupSettings settings) {
   public boolean isProvenVoter(MemberName name) {

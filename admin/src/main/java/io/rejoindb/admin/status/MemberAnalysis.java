@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the state of each member of one group, and explains it. */
 final class MemberAnalysis {
+  private static final String WORKING_LEADER = "Proven; serves clients.";
+  private static final String WORKING_FOLLOWER = "Proven.";
+
   private record Verdict(MemberState state, String reason) {}
 
   private final GroupView view;
@@ -43,7 +46,14 @@ final class MemberAnalysis {
         lag,
         ClockSkew.findMillis(core),
         observation.failure() == null ? null : observation.failure().kind(),
-        observation.findSupportedFormat().orElse(null));
+        observation.findSupportedFormat().orElse(null),
+        core == null ? null : MemberSpeed.findSpeed(view.getResponders(), seat.name()),
+        observation.status() == null ? null : observation.status().usage());
+  }
+
+  /** Returns whether the reason of {@code member} is other than that of a working voter. */
+  static boolean needsAttention(MemberStatus member) {
+    return !member.reason().equals(WORKING_LEADER) && !member.reason().equals(WORKING_FOLLOWER);
   }
 
   private Verdict decideState(
@@ -85,7 +95,7 @@ final class MemberAnalysis {
     boolean leads = leader != null && leader.name().equals(seat.name());
     return new Verdict(
         leads ? MemberState.LEADER : MemberState.FOLLOWER,
-        leads ? "Proven; serves clients." : explainFollower(seat, report));
+        leads ? WORKING_LEADER : explainFollower(seat, report));
   }
 
   private String explainUnreachable(Seat seat, StatusFailure failure) {
@@ -176,7 +186,7 @@ final class MemberAnalysis {
     if (leader != null && findFollower(seat).filter(FollowerStatus::responsive).isEmpty()) {
       return "Proven, but the leader does not hear from it. Check the link between them.";
     }
-    return "Proven.";
+    return WORKING_FOLLOWER;
   }
 
   private Optional<FollowerStatus> findFollower(Seat seat) {

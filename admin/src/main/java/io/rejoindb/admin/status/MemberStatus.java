@@ -1,8 +1,10 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +27,11 @@ public record MemberStatus(
     @Nullable Long lagEntryCount,
     @Nullable Long clockSkewMillis,
     StatusFailure.@Nullable Kind failure,
-    @Nullable GroupFormat supportedFormat) {}
+    @Nullable GroupFormat supportedFormat,
+    @Nullable MemberSpeed speed,
+    @Nullable ResourceUsage usage) {
+
+  public Optional<String> findSlowReason() {
+    return Optional.ofNullable(speed).map(MemberSpeed::slowReason);
+  }
+}

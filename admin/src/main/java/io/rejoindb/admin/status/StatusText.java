@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 /** Formats a status for a terminal: what is wrong, worst first, in a bounded number of lines. */
 public final class StatusText {
   private static final int MAX_DETAILED_GROUPS = 8;
+  private static final int MAX_LISTED_PROBLEMS = 10;
   private static final int MAX_LISTED_NAMES = 12;
 
   private StatusText() {}
@@ -33,21 +34,23 @@ public final class StatusText {
   public static String formatCluster(ClusterStatus status, String configArgument, boolean showAll) {
     List<GroupStatus> problems =
         status.groups().stream()
-            .filter(group -> !group.healthy())
+            .filter(group -> !group.healthy() || hasSlowMember(group))
             .sorted(
                 Comparator.comparing(GroupStatus::available)
                     .thenComparingInt(GroupStatus::spareVoterCount))
             .toList();
     boolean showsEveryGroup =
-        showAll || (problems.isEmpty() && status.groupCount() <= MAX_DETAILED_GROUPS / 2);
+        showAll || (status.isHealthy() && status.groupCount() <= MAX_DETAILED_GROUPS / 2);
     List<GroupStatus> detailed =
-        showsEveryGroup ? status.groups() : problems.stream().limit(MAX_DETAILED_GROUPS).toList();
+        showsEveryGroup ? status.groups() : selectDetailedGroups(status, problems);
 
-    StringBuilder text = new StringBuilder(formatSummary(status));
+    StringBuilder text =
+        new StringBuilder(formatSummary(status)).append(formatProblems(status.problems(), showAll));
     detailed.forEach(group -> text.append('\n').append(formatGroup(group)));
     if (!showsEveryGroup && problems.size() > detailed.size()) {
       text.append('\n').append(formatOverview(problems, detailed.size()));
     }
+    text.append(TrafficText.formatRankings(status.groups(), showAll));
     text.append(formatWaitingAdvice(problems)).append(formatUpgradeAdvice(status));
     return text.toString().replace("--config CONFIG", "--config " + configArgument);
   }
@@ -90,12 +93,52 @@ public final class StatusText {
             unknownCount == 0 ? "" : ", " + unknownCount + " in an unknown state");
   }
 
-  private static String getProblemLabel(GroupStatus group) {
+  /** Of many {@code candidates}, one represents each problem. */
+  private static List<GroupStatus> selectDetailedGroups(
+      ClusterStatus status, List<GroupStatus> candidates) {
+    if (candidates.size() <= MAX_DETAILED_GROUPS) {
+      return candidates;
+    }
+    return status.problems().stream()
+        .map(problem -> problem.groups().getFirst())
+        .distinct()
+        .flatMap(id -> candidates.stream().filter(group -> group.id().equals(id)))
+        .limit(MAX_DETAILED_GROUPS / 2)
+        .toList();
+  }
+
+  private static String formatProblems(List<Problem> problems, boolean showAll) {
+    if (problems.isEmpty()) {
+      return "";
+    }
+    int shownCount = showAll ? problems.size() : MAX_LISTED_PROBLEMS;
+    return problems.stream()
+        .limit(shownCount)
+        .map(problem ->
+            "  %s: %s. %s\n"
+                .formatted(problem.kind().getLabel(), problem.subject(), problem.reason()))
+        .collect(
+            Collectors.joining(
+                "",
+                "\nProblems:\n",
+                problems.size() > shownCount
+                    ? "  and " + (problems.size() - shownCount) + " more; use --all\n"
+                    : ""));
+  }
+
+  private static boolean hasSlowMember(GroupStatus group) {
+    return group.members().stream().anyMatch(member -> member.findSlowReason().isPresent());
+  }
+
+  private static String getStateLabel(GroupStatus group) {
+    if (group.healthy()) {
+      return hasSlowMember(group) ? "slow" : "healthy";
+    }
     return group.available() ? "degraded" : group.unknown() ? "unknown" : "unavailable";
   }
 
   private static String formatGroup(GroupStatus group) {
-    String label = group.healthy() ? "healthy" : getProblemLabel(group).toUpperCase(Locale.ROOT);
+    String label = getStateLabel(group);
     StringBuilder text =
         new StringBuilder(
             "Group %s (slots %s, term %s, format %s): %s. %s\n"
@@ -104,7 +147,7 @@ public final class StatusText {
                     group.slots(),
                     group.term(),
                     Objects.toString(group.format(), "-"),
-                    label,
+                    label.equals("healthy") ? label : label.toUpperCase(Locale.ROOT),
                     group.reason()));
     for (SlotMove move : group.moves()) {
       text.append(
@@ -126,7 +169,12 @@ public final class StatusText {
                   Objects.toString(member.address(), "-"),
                   Objects.toString(member.generation(), "-"),
                   Objects.toString(member.supportedFormat(), "-"),
-                  member.reason()));
+                  member.reason()
+                      + (member.name().equals(group.standby()) ? " It is the standby." : "")
+                      + member
+                          .findSlowReason()
+                          .map(reason -> " It is slow: " + reason + ".")
+                          .orElse("")));
     }
     return text.toString();
   }
@@ -141,7 +189,7 @@ public final class StatusText {
       String label =
           group.available() && group.spareVoterCount() == 0
               ? "groups with no spare voter"
-              : getProblemLabel(group) + " groups";
+              : getStateLabel(group) + " groups";
       namesByLabel.computeIfAbsent(label, _ -> new LinkedHashSet<>()).add(group.id());
     }
     problems.stream()

@@ -1,159 +1,95 @@
-// Polls /status and renders it. Every value from the cluster is inserted as text, never as markup.
+// Polls the server, and renders the view that the URL's fragment selects.
+
+import { createSection, updateChildren } from "./elements.js";
+import { formatTime } from "./formats.js";
+import { createGroupView, createSearchView } from "./members.js";
+import { createOverview } from "./overview.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-const MAX_PROBLEM_COUNT = 12;
-// Worst first. The ids are CSS classes.
-const SEVERITIES = [
-  { id: "unavailable", label: "unavailable", matches: (group) => !group.available && !group.unknown },
-  { id: "unknown", label: "unknown", matches: (group) => group.unknown },
-  { id: "no-spare", label: "no spare voter", matches: (group) => group.spare_voter_count === 0 },
-  { id: "degraded", label: "degraded", matches: (group) => !group.healthy },
-  { id: "healthy", label: "healthy", matches: () => true },
-];
+const MAX_STATUS_AGE_MS = 7000;
+const FETCH_TIMEOUT_MS = 30000;
 
 let clusterStatus = null;
-let eventsGroupId = null;
+let latestEvents = { groupId: null, events: [] };
+let outdatedTimer = null;
 
 const getElement = (id) => document.getElementById(id);
-const getSeverity = (group) => SEVERITIES.find((severity) => severity.matches(group));
-const isProvenVoter = (member) => member.state === "leader" || member.state === "follower";
-
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function createRow(...cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-}
-
-function createBadge(className, text) {
-  return createElement("span", { className: `badge ${className}` }, text);
-}
-
-/** Leaves unchanged content in place, which preserves the focus and the text selection. */
-function setContent(id, ...children) {
-  const element = getElement(id);
-  const replacement = element.cloneNode(false);
-  replacement.append(...children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
-}
+const getParameters = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+const findSelectedGroup = () => clusterStatus?.groups.find((group) => String(group.id) === getParameters().group);
 
 async function fetchJson(path) {
   // location.origin omits a user and password in the page's URL, which fetch would reject.
-  const response = await fetch(new URL(path, location.origin + location.pathname));
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
 
-function getSortedGroups() {
-  const getRank = (group) => SEVERITIES.indexOf(getSeverity(group));
-  return clusterStatus.groups.toSorted((a, b) => getRank(a) - getRank(b) || a.id - b.id);
+function createView(parameters) {
+  if (parameters.search) return createSearchView(clusterStatus, parameters.search);
+  if (!parameters.group) return createOverview(clusterStatus, parameters);
+  const group = findSelectedGroup();
+  if (!group) return [createSection("Not found", `The cluster has no group ${parameters.group}.`)];
+  return createGroupView(group, latestEvents.groupId === group.id ? latestEvents.events : null);
 }
 
-function getSelectedGroup() {
-  return clusterStatus.groups.find((group) => `#${group.id}` === location.hash) ?? getSortedGroups()[0];
+function renderView() {
+  if (clusterStatus) updateChildren(getElement("view"), createView(getParameters()));
 }
 
-function renderTotals() {
-  setContent("cluster-name", clusterStatus.cluster);
-  setContent("totals", ...SEVERITIES.map((severity) => {
-    const groupCount = clusterStatus.groups.filter((group) => getSeverity(group) === severity).length;
-    return createElement("li", {}, createBadge(groupCount ? severity.id : "", `${groupCount} ${severity.label}`));
-  }));
+function markOutdated(reason) {
+  getElement("outdated").textContent = `Out of date: ${reason}. The cluster's present state is unknown.`;
+  getElement("outdated").hidden = false;
+  document.title = "Out of date · RejoinDB";
 }
 
-function describeProblem(group) {
-  if (group.waiting_for.length) return `waits for ${group.waiting_for.join(", ")}`;
-  const members = group.members.filter((member) => !isProvenVoter(member));
-  if (!group.available || !members.length) return group.reason;
-  return members.map((member) => `${member.name} ${member.state}`).join(", ");
+/** A request to a server that hangs neither succeeds nor fails, so a timer detects that. */
+function restartOutdatedTimer() {
+  clearTimeout(outdatedTimer);
+  outdatedTimer = setTimeout(markOutdated, MAX_STATUS_AGE_MS, "the dashboard's server does not answer");
 }
 
-function renderProblems(groups) {
-  const problems = groups.filter((group) => getSeverity(group).id !== "healthy");
-  const items = problems.slice(0, MAX_PROBLEM_COUNT).map((group) =>
-    createElement("li", {}, createElement("a", { href: `#${group.id}` },
-      createBadge(getSeverity(group).id, `Group ${group.id}`), describeProblem(group))));
-  const omittedCount = problems.length - items.length;
-  if (omittedCount) items.push(createElement("li", {}, `and ${omittedCount} more`));
-  setContent("problems", ...(items.length ? items : [createElement("li", {}, "None.")]));
+async function refreshStatus() {
+  clusterStatus = await fetchJson("status");
+  renderView();
+  restartOutdatedTimer();
+  getElement("outdated").hidden = true;
+  getElement("cluster-name").textContent = clusterStatus.cluster;
+  getElement("updated").textContent = `Updated ${formatTime(Date.now())}`;
+  document.title = `${clusterStatus.cluster} · RejoinDB`;
 }
 
-function renderTiles(groups, selectedGroup) {
-  setContent("groups", ...groups.map((group) => createElement("a", {
-    href: `#${group.id}`,
-    className: getSeverity(group).id,
-    title: `Group ${group.id}: ${getSeverity(group).label}`,
-    ariaCurrent: String(group === selectedGroup),
-  }, String(group.id))));
-}
-
-function createLogCell(group, member) {
-  if (member.lag_entry_count === null) return "–";
-  if (member.state !== "learner" && member.lag_entry_count === 0) return "current";
-  const value = group.commit_index - member.lag_entry_count;
-  return createElement("label", {},
-    createElement("progress", { max: Math.max(1, group.commit_index), value }),
-    `${member.lag_entry_count.toLocaleString("en")} behind`);
-}
-
-function renderGroup(group) {
-  const severity = getSeverity(group);
-  getElement("detail").hidden = false;
-  setContent("group-title", `Group ${group.id} `, createBadge(severity.id, severity.label));
-  const moves = group.moves.map((move) => ` · move with group ${move.peer}: ${move.step.toLowerCase()}`);
-  setContent("group-facts", `Slots ${group.slots}${moves.join("")} · term ${group.term} · commit index ` +
-    `${group.commit_index.toLocaleString("en")} · ${group.voter_count} proven data voters`);
-  setContent("group-reason", group.reason);
-  setContent("group-advice", group.advice);
-  setContent("members", ...group.members.map((member) => createRow(
-    createElement("div", {}, member.name, createElement("small", {}, member.address ?? "no address")),
-    createBadge(member.state, member.state),
-    String(member.generation ?? "–"),
-    createLogCell(group, member),
-    member.reason)));
-}
-
-async function renderEvents(group) {
-  if (eventsGroupId !== group.id) setContent("events");
-  eventsGroupId = group.id;
+async function refreshEvents() {
+  const group = findSelectedGroup();
+  if (!group) return;
   const events = await fetchJson(`groups/${group.id}/events`);
-  if (eventsGroupId !== group.id) return;
-  setContent("events", ...events.map((event) => createRow(
-    new Date(event.time).toLocaleTimeString("en-GB"),
-    event.member,
-    event.kind.toLowerCase().replaceAll("_", " "),
-    event.detail)));
+  if (findSelectedGroup()?.id !== group.id) return;
+  latestEvents = { groupId: group.id, events };
+  renderView();
 }
 
-async function renderPage() {
-  const groups = getSortedGroups();
-  const selectedGroup = getSelectedGroup();
-  renderTotals();
-  renderProblems(groups);
-  renderTiles(groups, selectedGroup);
-  renderGroup(selectedGroup);
-  await renderEvents(selectedGroup);
+const showError = (error) => markOutdated(error.message);
+
+async function pollServer() {
+  await refreshStatus().then(refreshEvents).catch(showError);
+  setTimeout(pollServer, REFRESH_INTERVAL_MS);
 }
 
-function showError(error) {
-  document.body.classList.add("stale");
-  setContent("updated", `Out of date: ${error.message}`);
+function applyLocation() {
+  getElement("search").value = getParameters().search ?? "";
+  renderView();
+  refreshEvents().catch(showError);
 }
 
-async function refreshPage() {
-  try {
-    clusterStatus = await fetchJson("status");
-    await renderPage();
-    document.body.classList.remove("stale");
-    setContent("updated", `Updated ${new Date().toLocaleTimeString("en-GB")}`);
-  } catch (error) {
-    showError(error);
-  }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+/** A search adds one entry to the history, not one for each key press. */
+function applySearch(text) {
+  const fragment = `#${new URLSearchParams(text ? { search: text } : {})}`;
+  history[getParameters().search ? "replaceState" : "pushState"](null, "", fragment);
+  renderView();
 }
 
-addEventListener("hashchange", () => clusterStatus && renderPage().catch(showError));
-refreshPage();
+getElement("search").addEventListener("input", (event) => applySearch(event.target.value));
+addEventListener("hashchange", applyLocation);
+applyLocation();
+restartOutdatedTimer();
+pollServer();

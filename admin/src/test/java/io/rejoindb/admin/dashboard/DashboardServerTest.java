@@ -2,19 +2,18 @@ package io.rejoindb.admin.dashboard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Role;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -23,16 +22,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** With {@code -Dscreenshot=FILE} the browser test also saves the picture for the manual. */
 class DashboardServerTest {
   private static final InetSocketAddress ANY_LOOPBACK_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -40,32 +35,61 @@ class DashboardServerTest {
   @TempDir Path directory;
 
   @Test
-  void showsProblemsFirstAndTheSelectedGroupInABrowser() throws Exception {
+  void leadsFromTheOverviewToTheCauseWithAUrlForEachView() throws Exception {
     FakeCluster cluster = createTroubledCluster();
-    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT)) {
-      String page = runBrowser(server, "#217", "--dump-dom");
-
-      assertThat(page).contains("1 unavailable", "1 no spare voter", "2 degraded", "396 healthy");
-      assertThat(page)
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "")) {
+      assertThat(browser.waitForText(".legend", "healthy"))
+          .contains("1 unavailable", "1 slow member");
+      browser.clickElement("#problems + a");
+      assertThat(browser.waitForText("#problems", "learner"))
           .containsSubsequence(
-              "waits for orders-342-2", "orders-217-1 refused", "orders-58-4 unreachable");
-      assertThat(page.split("title=\"Group ", -1)).hasSize(401);
-      assertThat(page)
-          .containsSubsequence("id=\"group-title\">Group 217", "38,000 behind", "joined empty");
-      String screenshotFile = System.getProperty("screenshot");
-      if (screenshotFile != null) {
-        runBrowser(server, "#217", "--screenshot=" + screenshotFile);
-      }
+              "waits for orders-342-2",
+              "its syncs take 90 ms",
+              "orders-217-1",
+              "orders-witness-0, orders-342-2 on 127.0.0.1 (51 groups)",
+              "orders-58-4")
+          .containsOnlyOnce("orders-witness-0");
+
+      browser.clickElement("th a[href*='sort=writes']");
+      browser.waitForText(".ranking tbody", "^Group 399.*orders-399-0.*3 ms.*3,000");
+      browser.clickElement("th a[href*='sort=write-p99']");
+      browser.waitForText(".ranking tbody", "^Group 398.*80 ms");
+
+      browser.typeText("#search", " Orders-217-3");
+      browser.waitForText("h2", "^1 match");
+      assertThat(browser.evaluateScript("location.hash")).isEqualTo("#search=+Orders-217-3");
+      browser.clickElement(".members a[href='#group=217']");
+      browser.waitForText(".events", "\\d{4}-\\d\\d-\\d\\d [\\d:]{8} UTC.*joined empty");
+      assertThat(browser.waitForText(".members", "38,000 behind")).contains("<b>notes</b>");
+
+      browser.setWidth(360);
+      assertThat(browser.evaluateScript("document.querySelector('td.text').clientWidth"))
+          .asInt()
+          .isGreaterThan(280);
+      assertThat(
+              browser.evaluateScript(
+                  "[...document.querySelectorAll('html, section')].some(box => box.scrollWidth > box.clientWidth)"))
+          .isEqualTo("false");
     }
   }
 
   @Test
-  void showsMarkupFromAReplicaAsText() throws Exception {
+  void losesItsColorsWhileItsServerHangs() throws Exception {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
-    cluster.getProcess("orders-0-1").state = ProcessStatus.State.REFUSED;
-    cluster.getProcess("orders-0-1").detail = "it holds the file <b>notes</b>";
-    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT)) {
-      assertThat(runBrowser(server, "", "--dump-dom")).contains("&lt;b&gt;notes&lt;/b&gt;");
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "#group=0");
+        AutoCloseable _ = () -> resumption.complete(true)) {
+      browser.waitForText("h2", "healthy");
+
+      cluster.onObserve = _ -> resumption.join();
+      browser.waitForText("body", "Out of date");
+      assertThat(browser.evaluateScript("getComputedStyle(document.querySelector('main')).filter"))
+          .isEqualTo("grayscale(1)");
+
+      resumption.complete(true);
+      browser.waitForText("body", "^RejoinDB");
     }
   }
 
@@ -91,14 +115,18 @@ class DashboardServerTest {
   private FakeCluster createTroubledCluster() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 400);
     cluster.loseQuorum(new GroupId(342), "orders-342-2");
-    cluster.getProcess("orders-58-4").running = false;
+    cluster.getProcess("orders-58-4").failureKind = StatusFailure.Kind.NO_ANSWER;
+    cluster.stopProcess("orders-witness-0");
+    cluster.reportSlowSyncs("orders-77-2", 5);
+    cluster.reportWrites("orders-398-0", 100, 80);
+    cluster.reportWrites("orders-399-0", 3_000, 3);
     cluster.getProcess("orders-131-3").restart();
 
     GroupId group = new GroupId(217);
     FakeProcess refused = cluster.getProcess("orders-217-1");
     refused.wipe();
     refused.state = ProcessStatus.State.REFUSED;
-    refused.detail = "the volume belongs to orders-90-3";
+    refused.detail = "it holds the file <b>notes</b>";
     FakeProcess learner = cluster.getProcess("orders-217-3");
     learner.wipe();
     cluster.admit(group, learner.name, Role.LEARNER);
@@ -116,45 +144,10 @@ class DashboardServerTest {
     return cluster;
   }
 
-  private String runBrowser(DashboardServer server, String fragment, String outputOption)
-      throws Exception {
-    boolean installed =
-        Stream.of(System.getenv("PATH").split(":", -1))
-            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium")));
-    assumeTrue(installed || Boolean.parseBoolean(System.getenv("CI")), "chromium is not on PATH");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--hide-scrollbars",
-                "--window-size=1440,800",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--virtual-time-budget=1500",
-                "--user-data-dir=" + directory.resolve("browser"),
-                outputOption));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    command.add("http://127.0.0.1:" + server.getPort() + "/" + fragment);
-    Path output = directory.resolve("page.html");
-    Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(output.toFile())
-            .redirectError(Redirect.DISCARD)
-            .start();
-    try {
-      assertThat(browser.waitFor(Duration.ofMinutes(2))).isTrue();
-      return Files.readString(output);
-    } finally {
-      browser.destroy();
-    }
+  private Browser openBrowser(DashboardServer server, String fragment) throws IOException {
+    Browser browser = new Browser(directory.resolve("browser"));
+    browser.openPage("http://127.0.0.1:" + server.getPort() + "/" + fragment);
+    return browser;
   }
 
   private static int requestStatusCode(DashboardServer server, String method, String credentials)

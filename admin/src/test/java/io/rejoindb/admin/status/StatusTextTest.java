@@ -3,9 +3,12 @@ package io.rejoindb.admin.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +34,7 @@ class StatusTextTest {
     List<String> lines = formatStatus(cluster).lines().toList();
 
     assertThat(lines).hasSizeLessThan(90);
-    assertThat(lines.get(2))
+    assertThat(lines.stream().filter(line -> line.startsWith("Group ")).findFirst().orElseThrow())
         .startsWith("Group 380 ")
         .contains("UNAVAILABLE", "waits for orders-380-2");
     assertThat(lines).anyMatch(line -> line.contains("unreachable members (320)"));
@@ -49,6 +52,53 @@ class StatusTextTest {
     assertThat(formatStatus(cluster))
         .contains("waits for orders-0-2")
         .doesNotContain("rejoindb declare-lost");
+  }
+
+  @Test
+  void ranksGroupsByLatencyAndLoadOverAllTheirMembers() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 20);
+    IntStream.range(0, 20).forEach(group -> cluster.reportWrites("orders-" + group + "-0", 100, 2));
+    cluster.reportWrites("orders-7-1", 2, 80);
+    cluster.reportWrites("orders-8-1", 1, 500);
+    cluster.reportWrites("orders-12-0", 3_000, 3);
+
+    assertThat(formatStatus(cluster))
+        .containsPattern("Slowest groups.*\n.*\n +7 +80.0 +- +102.0 .* orders-7-0\n +12 +3.0 ")
+        .containsPattern("Busiest groups.*\n.*\n +12 .* 3000.0 .*\n +7 .*\n +8 +2.0 ");
+  }
+
+  @Test
+  void listsAStoppedWitnessOnceAndNamesAMemberThatMostPeersFindSlow() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 50);
+    cluster.stopProcess("orders-witness-0");
+    cluster.reportSlowSyncs("orders-40-2", 3);
+
+    assertThat(formatStatus(cluster))
+        .containsOnlyOnce("unreachable: orders-witness-0 on 127.0.0.1 (50 groups).")
+        .contains("slow: orders-40-2 on 127.0.0.1. It is slow: its syncs take 90 ms.", "Group 40 ")
+        .doesNotContain("Group 1 ");
+  }
+
+  @Test
+  void warnsOfResourcesThatAreNearlyExhausted() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.getProcess("orders-0-1").usage = createUsage(11, 79, Duration.ofDays(8));
+    cluster.getProcess("orders-0-2").usage = createUsage(9, 81, Duration.ofDays(6));
+
+    assertThat(formatStatus(cluster))
+        .contains(
+            "low disk space: orders-0-2 on",
+            "token limit: orders-0-2.",
+            "expiring certificate: orders-0-2.");
+  }
+
+  private static ResourceUsage createUsage(
+      int freePercent, int tokenPercent, Duration certificateValidity) {
+    return new ResourceUsage(
+        new ResourceUsage.Disk(0, 0, freePercent, 100),
+        null,
+        new ResourceUsage.Keyspace(0, tokenPercent, 100),
+        Instant.now().plus(certificateValidity));
   }
 
   private static String formatStatus(FakeCluster cluster) {

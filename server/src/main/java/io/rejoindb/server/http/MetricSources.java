@@ -1,7 +1,7 @@
 package io.rejoindb.server.http;
 
-import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.RecentTraffic;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;

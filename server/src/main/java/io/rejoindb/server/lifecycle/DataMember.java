@@ -2,8 +2,8 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.RecentTraffic;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;

@@ -1,0 +1,46 @@
+package io.rejoindb.admin.status;
+
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cause, with all the members and groups that it affects.
+ *
+ * @param subject the affected members, or else groups, as text
+ * @param reason that of the first of them
+ * @param host the host of {@code members}, if the cause may be their machine
+ * @param members empty for a problem of whole groups
+ */
+public record Problem(
+    Kind kind,
+    String subject,
+    String reason,
+    @Nullable String host,
+    List<MemberName> members,
+    List<GroupId> groups) {
+
+  /** The most urgent comes first. */
+  public enum Kind {
+    UNAVAILABLE,
+    UNKNOWN,
+    NO_SPARE_VOTER,
+    FAILING_REQUESTS,
+    SLOW,
+    REFUSED,
+    UNREACHABLE,
+    IMPAIRED,
+    WRONG_CLOCK,
+    UNPROVEN,
+    LEARNER,
+    LOW_DISK_SPACE,
+    TOKEN_LIMIT,
+    EXPIRING_CERTIFICATE;
+
+    String getLabel() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+}
