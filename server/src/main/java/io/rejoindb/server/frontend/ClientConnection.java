@@ -189,10 +189,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
-    } else if (reader.hasInput()
-        || bulkDetector.isBulk()
-        || loopSelector.findMoveTarget(loop) != null) {
-      // An idle connection moves now. Those to a standby would otherwise all move in the handover.
+    } else {
+      reconsiderLoop();
+    }
+  }
+
+  /** Moves an idle connection now. Those to a standby would otherwise all move in the handover. */
+  void reconsiderLoop() {
+    if (reader.hasInput() || bulkDetector.isBulk() || loopSelector.findMoveTarget(loop) != null) {
       bulkDetector.finishPass(0, loop.getNanos());
       advance();
     }

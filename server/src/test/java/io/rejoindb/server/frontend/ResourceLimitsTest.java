@@ -1,5 +1,7 @@
 package io.rejoindb.server.frontend;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -237,6 +239,25 @@ class ResourceLimitsTest extends FrontendTestBase {
             IntStream.range(0, commandCount).mapToObj(i -> Integer.toString(i / 2 + 1)).toList());
     assertThat(Thread.getAllStackTraces().keySet())
         .anyMatch(thread -> thread.getName().startsWith("client-"));
+  }
+
+  @Test
+  void idleConnectionsReturnToTheCoreLoopWhenHeavyLoadEnds() throws Exception {
+    startLeader();
+    ConnectionLoops loops = server.frontend.getContext().loops();
+    while (loops.chooseLoop(1).equals(loops.getCoreLoop())) {
+      client.send(Collections.nCopies(2_000, "PING").toArray(String[]::new));
+      client.receive(2_000);
+    }
+    assertThat(server.connect().call("PING")).isEqualTo("PONG");
+
+    Set<ClientConnection> returned = ConcurrentHashMap.newKeySet();
+    for (int attempt = 0; attempt < 300 && returned.size() < 2; attempt++) {
+      Thread.sleep(100);
+      loops.getCoreLoop().executeForEach(returned::add);
+    }
+
+    assertThat(returned).hasSize(2);
   }
 
   @Test
