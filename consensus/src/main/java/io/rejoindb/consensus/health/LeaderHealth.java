@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * next leader knows their results.
  *
  * <p>If the former leader soon recovers, its load or a brief fault had slowed it, and the next one
- * must be degraded for longer. If the successor is degraded in its stead, the latency belongs to
+ * must be degraded for longer. If the successor was degraded too, however briefly, the latency belongs to
  * the role, and twice as much is tolerated.
  */
 public final class LeaderHealth {
@@ -39,6 +39,10 @@ public final class LeaderHealth {
   private boolean leaderWasDegraded;
   private @Nullable Peer unevaluatedLeader;
   private long evaluationTime;
+
+  // The highest estimates of this leader and of the last replaced one, while they were degraded.
+  private long leaderPeakLatency;
+  private long formerPeakLatency;
 
   /** Each needless replacement moves this a hold-down time into the future. */
   private long holdDownEndTime = Timers.MIN_TIME;
@@ -91,19 +95,22 @@ public final class LeaderHealth {
     if (leader != null && !leader.equals(current) && leaderWasDegraded) {
       replacementTimes.put(leader, timers.now());
       unevaluatedLeader = leader;
+      formerPeakLatency = leaderPeakLatency;
       evaluationTime = timers.now() + EVALUATION_DELAY * timing.electionTimeout();
     }
     if (!current.equals(leader)) {
       leader = current;
+      leaderPeakLatency = 0;
       warmUpEndTime = timers.now() + timing.warmUpTime();
       exceededSinceTime = Timers.NEVER;
     }
     leaderWasDegraded = monitor.isDegraded(current);
     if (unevaluatedLeader != null && timers.isDue(evaluationTime)) {
-      evaluateReplacement(unevaluatedLeader, current);
+      evaluateReplacement(unevaluatedLeader);
       unevaluatedLeader = null;
     }
     if (leaderWasDegraded) {
+      leaderPeakLatency = Math.max(leaderPeakLatency, monitor.estimateLeaderLatency(current));
       toleranceEndTime = timers.now() + timing.getHoldDownTime();
     } else if (timers.isDue(toleranceEndTime)) {
       toleratedLatency = 0;
@@ -133,12 +140,11 @@ public final class LeaderHealth {
         : Math.max(toleratedLatency, 2 * monitor.computeThresholdFor(current));
   }
 
-  private void evaluateReplacement(Peer former, Peer successor) {
+  private void evaluateReplacement(Peer former) {
     if (monitor.isHealthy(former)) {
       holdDownEndTime = Math.max(holdDownEndTime, timers.now()) + timing.getHoldDownTime();
-      if (monitor.isDegraded(successor)) {
-        toleratedLatency = 2 * monitor.estimateLeaderLatency(successor);
-      }
+      toleratedLatency =
+          Math.max(toleratedLatency, 2 * Math.min(formerPeakLatency, leaderPeakLatency));
     }
   }
 

@@ -89,11 +89,27 @@ class DegradedMemberTest {
   }
 
   @Test
-  void briefFaultsSoonStopMovingTheLeader() {
+  void repeatedLoadPeaksChangeTheLeaderOnce() {
     assertThat(
             group.countElections(() -> {
               for (int i = 0; i < 6; i++) {
                 slowEveryLeader(6 * SECOND);
+                group.loop.runFor(12 * SECOND);
+              }
+            }))
+        .isOne();
+  }
+
+  @Test
+  void briefFaultsSoonStopMovingTheLeader() {
+    Links links = group.cluster.getNetwork().getLinks();
+    assertThat(
+            group.countElections(() -> {
+              for (int i = 0; i < 6; i++) {
+                Address address = group.getProcess(group.getLeaderName()).getAddress();
+                links.setSendDelay(address, 25 * MILLISECOND);
+                group.loop.runFor(6 * SECOND);
+                links.setSendDelay(address, 0);
                 group.loop.runFor(12 * SECOND);
               }
             }))
