@@ -1,5 +1,7 @@
 package io.rejoindb.consensus.leader;
 
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.state.EventEmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.health.LeaderHealth;
@@ -30,6 +32,7 @@ public final class StandbySelector {
   private final ReplicaState state;
   private final Timers timers;
   private final PeerTable peers;
+  private final EventEmitter events;
   private final LeaderCounter leaderCounter;
   private final LeaderHealth health;
   private final ProgressTable followers;
@@ -44,12 +47,14 @@ public final class StandbySelector {
       ReplicaState state,
       Timers timers,
       PeerTable peers,
+      EventEmitter events,
       LeaderCounter leaderCounter,
       LeaderHealth health,
       ProgressTable followers) {
     this.state = state;
     this.timers = timers;
     this.peers = peers;
+    this.events = events;
     this.leaderCounter = leaderCounter;
     this.health = health;
     this.followers = followers;
@@ -61,6 +66,10 @@ public final class StandbySelector {
   }
 
   void setStandby(@Nullable Progress voter) {
+    if (voter != null && !voter.equals(standby)) {
+      events.emitEvent(
+          ReplicaEvent.Kind.STANDBY_NAMED, voter.getPeer().name(), "term " + state.getTerm());
+    }
     standby = voter;
     outrankedSinceTime = Timers.NEVER;
   }

@@ -14,6 +14,7 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     ELECTION_STARTED,
     BECAME_LEADER,
     STEPPED_DOWN,
+    STANDBY_NAMED,
     TRANSFER_STARTED,
     TRANSFER_TIMED_OUT,
     /** The leader proposed a learner whose volume matches. */
