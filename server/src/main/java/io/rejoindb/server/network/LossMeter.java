@@ -1,5 +1,6 @@
 package io.rejoindb.server.network;
 
+import io.rejoindb.storage.disk.SocketOptions;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.lang.foreign.Arena;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Reads a connection's packet loss from the kernel's {@code tcp_info}. Netty's view of that lacks
  * the segments sent, and the retransmissions that the receiver reported as duplicates.
  */
-@SuppressWarnings("restricted") // Every launcher enables native access.
 final class LossMeter {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
@@ -25,18 +25,6 @@ final class LossMeter {
 
   /** Keeps one loss on a nearly idle connection from counting as a high rate. */
   private static final int MIN_SEGMENT_COUNT = 50;
-
-  private static final MethodHandle GETSOCKOPT =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("getsockopt"),
-              FunctionDescriptor.of(
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.ADDRESS,
-                  ValueLayout.ADDRESS));
 
   /** The kernel's counters, which wrap around. */
   private record Counters(Channel channel, int sentCount, int lostCount) {}
@@ -63,16 +51,12 @@ final class LossMeter {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
       MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, INFO_BYTES);
-      int result =
-          (int) GETSOCKOPT.invokeExact(socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length);
-      return result != 0 || readInt(length, 0) < INFO_BYTES
+      return !SocketOptions.readOption(socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length) || readInt(length, 0) < INFO_BYTES
           ? null
           : new Counters(
               channel,
               readInt(info, DATA_SEGS_OUT_OFFSET),
               readInt(info, TOTAL_RETRANS_OFFSET) - readInt(info, DSACK_DUPS_OFFSET));
-    } catch (Throwable failure) {
-      throw new IllegalStateException("cannot call getsockopt for TCP_INFO of " + channel, failure);
     }
   }
 

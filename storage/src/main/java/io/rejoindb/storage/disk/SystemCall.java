@@ -36,6 +36,7 @@ enum SystemCall {
   RENAME,
   UMASK,
   SETPRIORITY,
+  GETSOCKOPT,
   ALIGNED_ALLOC,
   FREE,
   MADVISE,
@@ -97,11 +98,15 @@ enum SystemCall {
     return call(first, second, 0, 0);
   }
 
-  /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
   long call(long first, long second, long third, long fourth) {
+    return call(first, second, third, fourth, 0);
+  }
+
+  /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
+  long call(long first, long second, long third, long fourth, long fifth) {
     MemorySegment state = Downcall.CALL_STATE.get();
     while (true) {
-      long register = Downcall.invoke(address, state, first, second, third, fourth);
+      long register = Downcall.invoke(address, state, first, second, third, fourth, fifth);
       long result =
           this == LSEEK || this == STRERROR || this == ALIGNED_ALLOC ? register : (int) register;
       // free returns nothing, and so leaves any value in the register.
@@ -127,23 +132,23 @@ enum SystemCall {
     private static final MethodHandle HANDLE =
         Linker.nativeLinker()
             .downcallHandle(
-                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                 Linker.Option.captureCallState("errno"));
 
     /** Searches as the dynamic linker does. The JDK's default lookup ignores LD_PRELOAD. */
     static long findFunction(String name) {
       long dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym").address();
       try (Arena arena = Arena.ofConfined()) {
-        return invoke(dlsym, CALL_STATE.get(), 0, arena.allocateFrom(name).address(), 0, 0);
+        return invoke(dlsym, CALL_STATE.get(), 0, arena.allocateFrom(name).address(), 0, 0, 0);
       }
     }
 
     static long invoke(
-        long function, MemorySegment state, long first, long second, long third, long fourth) {
+        long function, MemorySegment state, long first, long second, long third, long fourth, long fifth) {
       try {
         return (long)
             HANDLE.invokeExact(
-                MemorySegment.ofAddress(function), state, first, second, third, fourth);
+                MemorySegment.ofAddress(function), state, first, second, third, fourth, fifth);
       } catch (Throwable failure) {
         throw new IllegalStateException("a call of the C library failed", failure);
       }
