@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * next leader knows their results.
  *
  * <p>If the former leader soon recovers, its load or a brief fault had slowed it, and the next one
- * must be degraded for longer. If the successor was degraded too, however briefly, the latency belongs to
- * the role, and twice as much is tolerated.
+ * must be degraded for longer. If the successor was degraded too, however briefly, the latency
+ * belongs to the role, and twice as much is tolerated.
  */
 public final class LeaderHealth {
   // These times are in election timeouts. The delay is 2.1, 3.6, 14 and 43 s by default.

@@ -1,7 +1,5 @@
 package io.rejoindb.consensus.leader;
 
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.state.EventEmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.health.LeaderHealth;
@@ -13,9 +11,11 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -256,7 +256,13 @@ public final class DataMember implements MemberBehavior {
     ProgressTable followers = new ProgressTable(state, timers, shared.peers(), log);
     StandbySelector selector =
         new StandbySelector(
-            state, timers, shared.peers(), shared.events(), shared.ports().leaderCounter(), leaderHealth, followers);
+            state,
+            timers,
+            shared.peers(),
+            shared.events(),
+            shared.ports().leaderCounter(),
+            leaderHealth,
+            followers);
     return new Leader(
         state,
         timers,

@@ -123,9 +123,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       }
       return;
     }
-    ServingSession session = service.findSession();
+    ActiveSession session = service.getActiveSession();
     if (session != null) {
-      sessionCheck.acceptIfReached(session);
+      sessionCheck.acceptIfReached(session.context);
     }
     if (canSubmit()) {
       submitHeldRequests();

@@ -39,10 +39,12 @@ public final class SessionCheck {
     return unverifiedWatermark;
   }
 
-  /** Only a failed check needs a quorum: the session's start index is known to be committed. */
-  void acceptIfReached(ServingSession session) {
+  /** Only a failed check needs a quorum: the start index and the applied index are committed. */
+  void acceptIfReached(SessionContext context) {
+    ServingSession session = context.session();
     if (unverifiedWatermark != null
-        && unverifiedWatermark.isReachedBy(session.history(), session.startIndex())) {
+        && unverifiedWatermark.isReachedBy(
+            session.history(), session.startIndex().max(context.store().getAppliedIndex()))) {
       unverifiedWatermark = null;
     }
   }

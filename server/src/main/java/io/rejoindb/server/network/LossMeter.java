@@ -1,14 +1,11 @@
 package io.rejoindb.server.network;
 
-import io.rejoindb.storage.disk.SocketOptions;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.rejoindb.storage.disk.SocketOptions;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +48,8 @@ final class LossMeter {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment info = arena.allocate(INFO_BYTES, Long.BYTES);
       MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, INFO_BYTES);
-      return !SocketOptions.readOption(socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length) || readInt(length, 0) < INFO_BYTES
+      return !SocketOptions.readOption(socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, length)
+              || readInt(length, 0) < INFO_BYTES
           ? null
           : new Counters(
               channel,

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeTest extends FrontendTestBase {
   @Test
@@ -149,11 +151,16 @@ class HandshakeTest extends FrontendTestBase {
         .containsExactly("OK", "1");
   }
 
-  @Test
-  void acceptsAWatermarkFromAnEarlierSessionWithoutAConfirmation() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsAReachedWatermarkWithoutAConfirmation(boolean isFromEarlierSession)
+      throws IOException {
     startLeader();
     client.call("SET b 1");
-    server.replica.startServing();
+    client.call("SET c 1"); // The first entry is applied before this one commits.
+    if (isFromEarlierSession) {
+      server.replica.startServing();
+    }
     String session =
         "RJ.SESSION %s 0 %s 0 1".formatted(server.config.getClusterId(), FakeReplica.HISTORY.id());
 

@@ -132,7 +132,8 @@ enum SystemCall {
     private static final MethodHandle HANDLE =
         Linker.nativeLinker()
             .downcallHandle(
-                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                FunctionDescriptor.of(
+                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                 Linker.Option.captureCallState("errno"));
 
     /** Searches as the dynamic linker does. The JDK's default lookup ignores LD_PRELOAD. */
@@ -144,7 +145,13 @@ enum SystemCall {
     }
 
     static long invoke(
-        long function, MemorySegment state, long first, long second, long third, long fourth, long fifth) {
+        long function,
+        MemorySegment state,
+        long first,
+        long second,
+        long third,
+        long fourth,
+        long fifth) {
       try {
         return (long)
             HANDLE.invokeExact(
