@@ -216,7 +216,7 @@ wrong answer there. Seed 6616918 ends beyond the bound, so it is a test of the a
 | 100544864, 106368804, 112520964, 113036351, 116133983, 119113564 | A hole in a pipeline | The refusal ends after 500 ms, between two segments of one pipeline. Without that limit they pass, but a busy shared connection is refused forever. | [Fixed](pipeline-holes.md#clients-that-never-pause) |
 | 119630681 | No convergence, beyond the fault bound | Two volumes were wiped during `replace-member`. The new member has the longest log but no seat, and `force-recover` refuses the others because of it. | [Fixed](#a-replacement-without-a-seat) |
 
-Another 23 ranges, with 588,046 seeds, had not finished within the run's time limit, and the runner printed nothing until a range's end. Run again at f02908b with
+Another 23 ranges, with 587,805 seeds, had not finished within the run's time limit, and the runner printed nothing until a range's end. Run again at f02908b with
 a timeout of 45 s for each seed, all passed, so nothing hangs. Equal machines ran 94 to 158 seeds a second, and as few as 13 in a JVM's first 30 s. The runner now
 prints its progress and each failure at once, fails a seed that does not end, and can stop after a given time.
 

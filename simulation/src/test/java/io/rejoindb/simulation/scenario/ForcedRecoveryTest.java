@@ -7,7 +7,6 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.CoreHost;
@@ -17,6 +16,7 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Needs a log that was never compacted, which no {@link Scenario} has. */
@@ -41,19 +41,20 @@ class ForcedRecoveryTest {
   @Test
   void recoversTheLogOfAReplacementThatHasNotCopiedItsSeatYet() {
     script.createGroup("A");
-    script.partition("B");
-    script.dropMessages((_, recipient, message) ->
-        recipient.name().equals(REPLACEMENT.name())
-            && message instanceof Message.Append append
-            && append.entries().stream()
-                .anyMatch(entry ->
-                    entry instanceof MembershipEntry change
-                        && change.membership().findSeat(REPLACEMENT.name()) != null));
     CoreHost leader = script.listProcesses("A").getFirst().getCore();
     for (int i = 0; i < 30; i++) {
       group.cluster().submitWrite(leader, leader.getSession(), 100_000);
       script.requireWrite();
     }
+    // A volume that matches would copy the log without the operator.
+    script.cutPower("B");
+    script.startEmpty("B");
+    Map<String, Long> maxIndexes = Map.of("B", 30L, "N", 60L);
+    script.dropMessages((_, recipient, message) ->
+        message instanceof Message.Append append
+            && !append.entries().isEmpty()
+            && append.entries().getLast().index().value()
+                > maxIndexes.getOrDefault(recipient.name().value(), Long.MAX_VALUE));
     ReplicaProcess replaced = script.listProcesses("B").getFirst();
     ReplicaProcess replacement =
         group
