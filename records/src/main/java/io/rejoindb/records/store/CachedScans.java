@@ -56,9 +56,7 @@ record CachedScans(
     if (encoded == null) {
       return null;
     }
-    for (int index = 0; index < keys.size(); index++) {
-      cache.offerValue(keys.get(index), values.get(index), sequence, true);
-    }
+    cache.offerValues(keys, values, sequence);
     return keys;
   }
 }
