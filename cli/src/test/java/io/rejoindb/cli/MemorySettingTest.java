@@ -55,13 +55,29 @@ class MemorySettingTest {
     assertThat(process.waitFor()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2GiB, [madvise] never, true",
+    "2GiB, madvise [never], false",
+    "512MiB, [madvise] never, false",
+    "'', [madvise] never, false"
+  })
+  void usesHugePagesOnlyInMemoryThatIsAssignedToTheProcess(
+      String setting, String modes, boolean isExpected) throws IOException {
+    writeFile("sys/kernel/mm/transparent_hugepage/enabled", "always " + modes);
+
+    String options = startScript(setting).inputReader().readAllLines().getLast();
+
+    assertThat(options.contains("-XX:+UseTransparentHugePages")).isEqualTo(isExpected);
+  }
+
   private Process startScript(String setting) throws IOException {
     writeFile("proc/meminfo", "MemTotal:       67108864 kB");
     var builder =
         new ProcessBuilder(
             "sh",
             "-euc",
-            ". \"$0\"; size_memory \"$1\"; echo $memory_mib $heap_mib",
+            ". \"$0\"; size_memory \"$1\"; echo $memory_mib $heap_mib; echo $memory_options",
             System.getProperty("rejoindb.root") + "/scripts/size-memory.sh",
             root.toString());
     builder.environment().put("REJOINDB_MEMORY", setting);

@@ -1,28 +1,33 @@
 package io.rejoindb.records.store;
-import java.util.ArrayList;
-import java.util.List;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over encoded changes, without copying their values. */
 final class ChangeReader {
-  private final byte[] encoded; private final ByteBuffer changes;
+  private final byte[] encoded;
+  private final ByteBuffer changes;
   private RowChange change = RowChange.delete(new RowKey(new byte[0]));
   private int operandLength;
 
-  ChangeReader(byte[] encoded, int offset) { this.encoded = encoded;
+  ChangeReader(byte[] encoded, int offset) {
+    this.encoded = encoded;
     changes = ByteBuffer.wrap(encoded).position(offset);
   }
 
   /** Returns the keys of up to {@code maxCount} further changes, without moving. */
- List<RowKey> peekKeys(int maxCount) {
-   ChangeReader lookahead = new ChangeReader(encoded, changes.position());
-   List<RowKey> keys = new ArrayList<>();
-   while (keys.size() < maxCount && lookahead.advance()) { keys.add(lookahead.getHeader().key()); }
-   return keys; }
+  List<RowKey> peekKeys(int maxCount) {
+    ChangeReader lookahead = new ChangeReader(encoded, changes.position());
+    List<RowKey> keys = new ArrayList<>();
+    while (keys.size() < maxCount && lookahead.advance()) {
+      keys.add(lookahead.getHeader().key());
+    }
+    return keys;
+  }
 
- /** Moves to the next change that the store applies, and returns false if there is none. */
+  /** Moves to the next change that the store applies, and returns false if there is none. */
   boolean advance() {
     while (changes.hasRemaining() && changes.get(changes.position()) == EntryPayload.TAG_LOG_DATA) {
       int length = Varints.readInt(changes.position(changes.position() + 1));

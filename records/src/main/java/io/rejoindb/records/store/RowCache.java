@@ -36,9 +36,9 @@ final class RowCache {
   private static final int MAX_RELOCATED_BYTES = VersionRing.CHUNK_BYTES * 2 / 3;
 
   /** The index sets and headers of this many rows fit in a core's own cache. */
- private static final int MAX_PREFETCH_COUNT = 1024;
+  private static final int MAX_PREFETCH_COUNT = 1024;
 
- /** The assumed size of a key list with its rows. */
+  /** The assumed size of a key list with its rows. */
   private static final int TYPICAL_LIST_BYTES = 16 << 10;
 
   /** The capacity doubles when a full cache misses this often within a second. */
@@ -151,12 +151,19 @@ final class RowCache {
   }
 
   /** Offers prefetched rows, and takes the lock only once. */
- void offerValues(List<RowKey> keys, List<byte[]> values, long sequence) {
-   prefetchRows(keys);
-   lock.lock();
-   try { for (int index = 0; index < keys.size(); index++) { offerValue(keys.get(index), values.get(index), sequence, true); } } finally { lock.unlock(); } }
+  void offerValues(List<RowKey> keys, List<byte[]> values, long sequence) {
+    prefetchRows(keys);
+    lock.lock();
+    try {
+      for (int index = 0; index < keys.size(); index++) {
+        offerValue(keys.get(index), values.get(index), sequence, true);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
 
- /** Records a miss of {@code list} or of one of its rows, and returns whether to load them. */
+  /** Records a miss of {@code list} or of one of its rows, and returns whether to load them. */
   boolean shouldLoad(KeyList list) {
     if (!lock.tryLock()) {
       return false;
@@ -193,7 +200,10 @@ final class RowCache {
   }
 
   /** Records the {@code changes} that RocksDB is about to store at {@code sequence}. */
-  void beginWrite(ChangeReader changes, long sequence) { if (tables != null) { prefetchRows(changes.peekKeys(MAX_PREFETCH_COUNT)); }
+  void beginWrite(ChangeReader changes, long sequence) {
+    if (tables != null) {
+      prefetchRows(changes.peekKeys(MAX_PREFETCH_COUNT));
+    }
     lock.lock();
     try {
       latestWriteSequence = sequence;
