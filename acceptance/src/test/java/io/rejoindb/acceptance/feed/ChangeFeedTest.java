@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.Commands;
@@ -16,6 +17,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
+import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.scheduler.FaultKind;
 import io.rejoindb.testbed.scheduler.FaultPlanner;
@@ -29,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -156,6 +160,33 @@ class ChangeFeedTest {
     assertError(
         connectToLeader(startCluster(1, Clusters.STABLE_LEADER)).call("RJ.CHANGES", "b", cursor),
         "CURSORINVALID");
+  }
+
+  /** Its batch exceeds what the reply of a read may hold. */
+  @Test
+  void largeTransactionArrivesWholeFromASmallHeap() throws Exception {
+    Launcher launcher =
+        Launchers.createWithSetup(
+            clusters.createDirectory(),
+            "export REJOINDB_JAVA_OPTIONS=\"$REJOINDB_JAVA_OPTIONS -Xmx256m\"");
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(
+                new ClusterLayout("orders", 1, 3, 0),
+                0,
+                Clusters.createSettings(Duration.ofSeconds(3)),
+                launcher));
+    ChangeFeed feed = clusters.connect(cluster).openFeed(ChangeFeed.Start.NOW);
+    Stream<String> pairs =
+        IntStream.range(0, 65_000).boxed().flatMap(number -> Stream.of("{t}" + number, ""));
+    assertThat(
+            connectToLeader(cluster)
+                .call(Stream.concat(Stream.of("MSET"), pairs).toArray(String[]::new)))
+        .isEqualTo(Reply.OK);
+
+    assertThat(feed.poll(LocalCluster.TIMEOUT))
+        .map(transaction -> transaction.changes().size())
+        .containsExactly(65_000);
   }
 
   @Test

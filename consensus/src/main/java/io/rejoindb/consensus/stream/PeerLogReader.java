@@ -115,11 +115,12 @@ public final class PeerLogReader {
     LogPosition after = request.after();
     Consumer<List<LogEntry>> onRead =
         entries -> messenger.send(sender, new Message.LogResponse(after, entries));
-    if (log.contains(after)) {
+    if (!log.contains(after) || after.equals(log.getLastPosition())) {
+      onRead.accept(List.of());
+    } else if (log.getCommitIndex().min(log.getDurableIndex()).isAfter(after.index())) {
+      // Otherwise the request times out and is repeated: an empty response would deny the entry.
       int maxByteCount = Math.min(request.maxByteCount(), MAX_RESPONSE_BYTE_COUNT);
       log.readEntries(after.index().next(), log.getCommitIndex(), maxByteCount, onRead);
-    } else {
-      onRead.accept(List.of());
     }
   }
 }

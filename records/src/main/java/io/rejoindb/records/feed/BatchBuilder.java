@@ -144,7 +144,7 @@ public final class BatchBuilder {
   }
 
   private void addEntry(LogEntry entry) throws IOException {
-    memory.holdBytes(entry.estimateByteCount());
+    memory.holdBytesWithoutLimit(entry.estimateByteCount());
     if (entry.index().isAfter(position.index())) {
       if (entry instanceof DataEntry data && !tryAddContent(data)) {
         isFull = true;
@@ -157,7 +157,8 @@ public final class BatchBuilder {
     } else if (entry instanceof DataEntry data) {
       long previousBytes = decoder.getHeldBytes();
       decoder.skipEntry(data);
-      memory.holdBytes(decoder.getHeldBytes() - previousBytes - entry.estimateByteCount());
+      memory.holdBytesWithoutLimit(
+          decoder.getHeldBytes() - previousBytes - entry.estimateByteCount());
     }
     decoderPosition = entry.position();
   }
@@ -165,6 +166,10 @@ public final class BatchBuilder {
   /** Returns false if the entry must start the next batch, so that a consumer can delay it. */
   private boolean tryAddContent(DataEntry data) throws IOException {
     ChangeDecoder.DecodedEntry entry = decoder.decodeEntry(data);
+    long changeCount = entry.transactions().stream().mapToLong(each -> each.changes().size()).sum();
+    long overheadBytes = CHANGE_OVERHEAD_BYTES * changeCount;
+    memory.holdBytesWithoutLimit(overheadBytes);
+    batchBytes += overheadBytes;
     OwnershipChange change =
         OwnershipChange.compare(slots, start.streamRevision(), entry.ownership());
     if (!change.acquired().isEmpty() && !transactions.isEmpty()) {
@@ -191,9 +196,6 @@ public final class BatchBuilder {
   }
 
   private void addTransaction(CommittedTransaction transaction) {
-    long overheadBytes = (long) CHANGE_OVERHEAD_BYTES * transaction.changes().size();
-    memory.holdBytes(overheadBytes);
-    batchBytes += overheadBytes;
     List<Change> changes = new ArrayList<>(transaction.changes().size());
     for (Change change : transaction.changes()) {
       if (copy == null || !(change instanceof Change.Write write) || copy.hasBase(write)) {

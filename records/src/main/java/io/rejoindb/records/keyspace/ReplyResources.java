@@ -110,8 +110,13 @@ public final class ReplyResources {
   }
 
   /** Counts {@code bytes} more, or throws a {@link MemoryShortageException}. */
-  public void holdBytes(long bytes) {
+  void holdBytes(long bytes) {
     RecordLimits.checkReadBytes(heldBytes + bytes, RecordLimits.MAX_HELD_BYTES);
+    holdBytesWithoutLimit(bytes);
+  }
+
+  /** Like {@link #holdBytes}, for a reply that the client has no way to make smaller. */
+  public void holdBytesWithoutLimit(long bytes) {
     if (!tryReserve(bytes)) {
       throw new MemoryShortageException(computeReservation(heldBytes + bytes));
     }
