@@ -1,5 +1,6 @@
 package io.rejoindb.cli;
 
+import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.ForcedRecovery;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ForceRecoverCommand implements Callable<Integer> {
 
-  record Result(List<Outcome> groups) {}
+  record Result(List<Outcome> groups, String slotProblems) {}
 
   @Mixin ClusterOptions cluster;
   @Mixin ReportOptions report;
@@ -66,9 +67,9 @@ final class ForceRecoverCommand implements Callable<Integer> {
           "no group reports that it needs a forced recovery; see status, or name one with --group");
     }
     List<Outcome> outcomes = recovery.recoverGroups(selectedGroups, timeout, report::printProgress);
-    report.printReport(
-        new Result(outcomes),
-        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")));
+    String slotProblems = SlotClaims.describeRecovery(client, selectedGroups);
+report.printReport(new Result(outcomes, slotProblems.strip()),
+        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")) + slotProblems);
     return 0;
   }
 }

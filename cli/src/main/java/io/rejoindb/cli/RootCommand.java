@@ -57,7 +57,7 @@ public final class RootCommand {
           GroupUpdateCommand.ApplyConfigCommand.class,
           AddGroupsCommand.class,
           RebalanceCommand.class,
-          MoveSlotsCommand.class,
+          MoveSlotsCommand.class, ClaimSlotsCommand.class,
           RemoveGroupCommand.class,
           MoveLeaderCommand.class,
           ReplaceMemberCommand.class,

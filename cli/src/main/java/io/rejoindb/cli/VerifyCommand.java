@@ -1,5 +1,9 @@
 package io.rejoindb.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.operation.StateVerifier;
@@ -20,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "verify",
     description = {
       "Compare the replicas' records at one log position, while they serve.",
-      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest."
+      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest, and every slot has one owner."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class VerifyCommand implements Callable<Integer> {
@@ -39,7 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
       description = "How long to wait for the digests of one group (default: 10m).")
   Duration timeout = Duration.ofMinutes(10);
 
-  private record Report(boolean identical, List<GroupDigests> groups) {}
+  private record Report(boolean identical, List<GroupDigests> groups, @Nullable SlotCoverage slots) {}
 
   @Override
   public Integer call() {
@@ -51,8 +55,9 @@ final class VerifyCommand implements Callable<Integer> {
             : ClusterOptions.checkGroups(client, groups);
     List<GroupDigests> results = Parallel.map(selected, GROUP_CONCURRENCY, verifier::verifyGroup);
     boolean identical = results.stream().allMatch(group -> group.verdict() == Verdict.IDENTICAL);
-    report.printReport(new Report(identical, results), formatText(results));
-    return identical ? 0 : 1;
+    Optional<SlotCoverage> coverage = groups.isEmpty() ? SlotClaims.checkCoverage(client) : Optional.empty();
+report.printReport(new Report(identical, results, coverage.orElse(null)), formatText(results) + coverage.map(SlotClaims::describeProblems).orElse(""));
+return identical && coverage.map(SlotCoverage::isExact).orElse(true) ? 0 : 1;
   }
 
   private static String formatText(List<GroupDigests> results) {

@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 
 /** Deletes the hidden rows of one move, which no longer change, and then the move. */
 final class Dropper {
-  private static final long STEP_READ_BYTES = 1 << 20;
+  private static final long STEP_READ_BYTES = 2 << 20;
 
-  /** Limits a step to about a thousand rows. */
+  /** Limits a step to two thousand rows. */
   private static final long ROW_OVERHEAD_BYTES = 1 << 10;
 
   private final MoveContext context;

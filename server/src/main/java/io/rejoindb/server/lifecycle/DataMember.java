@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.server.moves.MoveLogger;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
@@ -110,6 +111,7 @@ final class DataMember implements Member {
             this::findStatus,
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     records.addOwnershipListener(gossip::onOwnershipChanged);
+records.addOwnershipListener(new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     moveHost = new MoveHost(node.getEventLoop(), node.getConnector(), topology, records);
     warmer = new StandbyWarmer(node, records, frontend);
