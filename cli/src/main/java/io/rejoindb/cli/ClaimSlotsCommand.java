@@ -1,23 +1,26 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
-import java.util.ArrayList;
-import io.rejoindb.consensus.model.GroupId;
-import java.util.List;
-import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rejoindb claim-slots}. */
-@Command(name = "claim-slots", description = {
-  "Let a recovered group serve without hearing from lost groups, or give it orphaned slots.",
-  "Orphaned slots are empty afterwards, unless the group still has their rows from a move."})
+@Command(
+    name = "claim-slots",
+    description = {
+      "Let a recovered group serve without hearing from lost groups, or give it orphaned slots.",
+      "Orphaned slots are empty afterwards, unless the group still has their rows from a move."
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ClaimSlotsCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
@@ -26,18 +29,28 @@ final class ClaimSlotsCommand implements Callable<Integer> {
   @Option(names = "--group", required = true, paramLabel = "ID", description = "The group.")
   GroupId group;
 
-  @Option(names = "--orphaned-slots", paramLabel = "RANGES", description = "Slots that verify reports without an owner, for example 0-99,200.")
+  @Option(
+      names = "--orphaned-slots",
+      paramLabel = "RANGES",
+      description = "Slots that verify reports without an owner, for example 0-99,200.")
   SlotSet orphanedSlots = SlotSet.EMPTY;
 
-  @Option(names = "--lost-group", paramLabel = "ID", description = "Do not ask this group. It must never serve again, except after force-recover or a restore. Repeatable.")
+  @Option(
+      names = "--lost-group",
+      paramLabel = "ID",
+      description =
+          "Do not ask this group. It must never serve again, except after force-recover or a restore. Repeatable.")
   List<GroupId> lostGroups = new ArrayList<>();
 
   @Override
   public Integer call() {
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
-    RequestResult result = SlotClaims.sendClaim(client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
-    if (!result.accepted()) { throw new AdminException(result.detail()); }
+    RequestResult result =
+        SlotClaims.sendClaim(client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
+    if (!result.accepted()) {
+      throw new AdminException(result.detail());
+    }
     report.printReport(result, result.detail());
     return 0;
   }

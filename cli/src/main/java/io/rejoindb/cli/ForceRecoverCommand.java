@@ -1,10 +1,10 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.operation.ForcedRecovery.Outcome;
+import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
@@ -68,7 +68,8 @@ final class ForceRecoverCommand implements Callable<Integer> {
     }
     List<Outcome> outcomes = recovery.recoverGroups(selectedGroups, timeout, report::printProgress);
     String slotProblems = SlotClaims.describeRecovery(client, selectedGroups);
-report.printReport(new Result(outcomes, slotProblems.strip()),
+    report.printReport(
+        new Result(outcomes, slotProblems.strip()),
         outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")) + slotProblems);
     return 0;
   }

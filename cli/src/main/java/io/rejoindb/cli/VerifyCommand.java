@@ -1,20 +1,20 @@
 package io.rejoindb.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.rejoindb.admin.operation.SlotClaims;
-import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
 import io.rejoindb.admin.operation.StateVerifier.MemberDigest;
 import io.rejoindb.admin.operation.StateVerifier.Verdict;
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +43,8 @@ final class VerifyCommand implements Callable<Integer> {
       description = "How long to wait for the digests of one group (default: 10m).")
   Duration timeout = Duration.ofMinutes(10);
 
-  private record Report(boolean identical, List<GroupDigests> groups, @Nullable SlotCoverage slots) {}
+  private record Report(
+      boolean identical, List<GroupDigests> groups, @Nullable SlotCoverage slots) {}
 
   @Override
   public Integer call() {
@@ -55,9 +56,12 @@ final class VerifyCommand implements Callable<Integer> {
             : ClusterOptions.checkGroups(client, groups);
     List<GroupDigests> results = Parallel.map(selected, GROUP_CONCURRENCY, verifier::verifyGroup);
     boolean identical = results.stream().allMatch(group -> group.verdict() == Verdict.IDENTICAL);
-    Optional<SlotCoverage> coverage = groups.isEmpty() ? SlotClaims.checkCoverage(client) : Optional.empty();
-report.printReport(new Report(identical, results, coverage.orElse(null)), formatText(results) + coverage.map(SlotClaims::describeProblems).orElse(""));
-return identical && coverage.map(SlotCoverage::isExact).orElse(true) ? 0 : 1;
+    Optional<SlotCoverage> coverage =
+        groups.isEmpty() ? SlotClaims.checkCoverage(client) : Optional.empty();
+    report.printReport(
+        new Report(identical, results, coverage.orElse(null)),
+        formatText(results) + coverage.map(SlotClaims::describeProblems).orElse(""));
+    return identical && coverage.map(SlotCoverage::isExact).orElse(true) ? 0 : 1;
   }
 
   private static String formatText(List<GroupDigests> results) {

@@ -75,6 +75,18 @@ class SlotRecoveryTest {
   }
 
   @Test
+  void targetThatLostItsCopyAfterTheReleaseGetsItAgain() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    int importEntryCount = target.replica.log.size();
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    target.forceRecover(importEntryCount);
+
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    assertThat(target.call("GET {t}")).isEqualTo("old");
+  }
+
+  @Test
   void ofTwoRecoveredOwnersTheLaterOneKeepsTheSlots() {
     source.moveSlots(SLOTS, target);
     target.call("SET {t} new");

@@ -67,7 +67,7 @@ final class SteppedCluster {
     Group(int number) {
       id = new GroupId(number);
       initialSlots = number == 0 ? SlotSet.ALL.ranges() : List.of();
-      startReplica();
+      startReplica(GroupFormat.LATEST);
       GroupSettings settings =
           new GroupSettings(
               MemoryGroup.SETTINGS.dimensions(),
@@ -81,7 +81,7 @@ final class SteppedCluster {
     /** Starts a new history from the first {@code entryCount} entries. */
     void forceRecover(int entryCount) {
       SteppedReplica lost = replica;
-      startReplica();
+      startReplica(GroupFormat.LATEST);
       replica.service.stopServing();
       replica.log.addAll(lost.log.subList(0, entryCount));
       replica.history = lost.history.createSuccessor(HistoryId.draw(random));
@@ -152,8 +152,8 @@ final class SteppedCluster {
       return 1 << 30;
     }
 
-    private void startReplica() {
-      replica = new SteppedReplica(random.nextLong(), maxLoopWorkBytes);
+    void startReplica(GroupFormat format) {
+      replica = new SteppedReplica(random.nextLong(), maxLoopWorkBytes, format);
       mover = new SlotMover(replica.service, id, initialSlots, this);
     }
   }

@@ -77,10 +77,14 @@ final class SteppedReplica implements ServingPort, Workers {
   }
 
   SteppedReplica(long seed, long maxLoopWorkBytes) {
+    this(seed, maxLoopWorkBytes, GroupFormat.LATEST);
+  }
+
+  SteppedReplica(long seed, long maxLoopWorkBytes, GroupFormat format) {
     random = new Random(seed);
     store =
         new MemoryRowStore(
-            MemoryRowStore.createEmptyRows(GroupFormat.LATEST),
+            MemoryRowStore.createEmptyRows(format),
             LogIndex.ZERO,
             () -> random.nextDouble() < missRate);
     AgreedClock clock =

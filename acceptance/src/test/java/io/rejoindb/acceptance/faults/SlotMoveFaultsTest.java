@@ -1,5 +1,7 @@
 package io.rejoindb.acceptance.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
@@ -7,26 +9,86 @@ import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.Volumes;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Slots move back and forth under a recorded load, while the leaders of both groups are killed. */
+/** Slots move between two groups whose leaders are killed, or whose volumes are rolled back. */
+@Execution(ExecutionMode.CONCURRENT)
 class SlotMoveFaultsTest {
   private static final List<GroupId> GROUPS = List.of(new GroupId(0), new GroupId(1));
 
   @RegisterExtension final Clusters clusters = new Clusters();
   private LocalCluster cluster;
 
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = clusters.start(clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of()));
+  }
+
+  @Test
+  void sourceThatIsRecoveredFromOldVolumesYieldsTheMovedSlots() throws Exception {
+    GroupId source = GROUPS.getFirst();
+    Path configFile = cluster.getConfig().getFile();
+    List<MemberName> members = cluster.getLayout().getMembers(source);
+    String key = "b"; // In slot 3300.
+    clusters.connect(cluster).execute(Commands.set(key, "old"));
+    cluster.kill(members);
+    Map<MemberName, Path> oldVolumes = new HashMap<>();
+    for (MemberName member : members) {
+      Volumes volumes = cluster.getVolumes();
+      oldVolumes.put(
+          member,
+          oldVolumes.isEmpty()
+              ? volumes.copyIdleVolume(member, volumes.getVolume(member))
+              : volumes.createEmptyVolume(member));
+    }
+    cluster.start(members);
+    Cli.assertSucceeds("move-slots", "--config", configFile, "--slots", "3300", "--to", "1");
+    clusters.connect(cluster).execute(Commands.set(key, "new"));
+
+    cluster.kill(members);
+    for (MemberName member : members) {
+      cluster.getVolumes().attachVolume(member, oldVolumes.get(member));
+    }
+    cluster.start(members);
+    cluster.waitUntil(source, status -> status.advice().contains("force-recover"));
+    Cli.assertSucceeds(
+        "force-recover", "--config", configFile, "--group", source, "--accept-data-loss");
+
+    GroupAssertions.assertValue(clusters.connect(cluster), key, "new");
+    Conditions.waitUntil("the drop", () -> hasOnlySlots(source, SlotSet.parse("0-3299,3301-8191")));
+    assertThat(
+            Cli.run(
+                    "claim-slots",
+                    "--config",
+                    configFile,
+                    "--group",
+                    source,
+                    "--orphaned-slots",
+                    "3300")
+                .errorOutput())
+        .contains("group 1 owns or claims slots 3300");
+  }
+
   @Test
   void movesSurviveTheLossOfEitherLeader() throws Exception {
-    cluster = clusters.start(2, 0);
+
     RejoinClient client = clusters.connect(cluster);
     List<BulkRecords> records =
         List.of(new BulkRecords(2_000, 4_000), new BulkRecords(20, 300_000));

@@ -1,20 +1,21 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.rejoindb.admin.Parallel;
-import io.rejoindb.admin.protocol.ProcessStatus;
-import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.config.SlotCoverage;
-import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
-import io.rejoindb.admin.protocol.SlotsReport;
+
 /** Finds the slots without exactly one owner, and lets a group claim slots. */
 public final class SlotClaims {
   private static final int MAX_ROUND_COUNT = 3;
@@ -27,43 +28,81 @@ public final class SlotClaims {
     for (int round = 0; round < MAX_ROUND_COUNT && !lasting.isExact(); round++) {
       Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
       for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
-        Optional<ProcessStatus> status = view.findLeader().map(leader -> leader.observation().status());
-        if (status.isEmpty()) { return Optional.empty(); }
-        ownershipByGroup.put(view.group(), status.map(ProcessStatus::slots).map(SlotsReport::ownership)
-            .orElseGet(() -> SlotOwnership.createInitial(view.layout().getInitialSlots(view.group()))));
+        Optional<ProcessStatus> status =
+            view.findLeader().map(leader -> leader.observation().status());
+        if (status.isEmpty()) {
+          return Optional.empty();
+        }
+        ownershipByGroup.put(
+            view.group(),
+            status
+                .map(ProcessStatus::slots)
+                .map(SlotsReport::ownership)
+                .orElseGet(() ->
+                    SlotOwnership.createInitial(view.layout().getInitialSlots(view.group()))));
       }
       SlotCoverage current = SlotCoverage.compute(ownershipByGroup);
-      lasting = new SlotCoverage(lasting.orphaned().intersect(current.orphaned()), lasting.duplicated().intersect(current.duplicated()), SlotSet.EMPTY);
+      lasting =
+          new SlotCoverage(
+              lasting.orphaned().intersect(current.orphaned()),
+              lasting.duplicated().intersect(current.duplicated()),
+              SlotSet.EMPTY);
     }
     return Optional.of(lasting);
   }
 
   /** Returns a line for each problem of {@code coverage}. */
   public static String describeProblems(SlotCoverage coverage) {
-    return (coverage.orphaned().isEmpty() ? "" : "%nSlots %s have NO OWNER. Give them one with claim-slots.".formatted(coverage.orphaned()))
-        + (coverage.duplicated().isEmpty() ? "" : "%nSlots %s are claimed by SEVERAL groups.".formatted(coverage.duplicated()));
+    return (coverage.orphaned().isEmpty()
+            ? ""
+            : "%nSlots %s have NO OWNER. Give them one with claim-slots."
+                .formatted(coverage.orphaned()))
+        + (coverage.duplicated().isEmpty()
+            ? ""
+            : "%nSlots %s are claimed by SEVERAL groups.".formatted(coverage.duplicated()));
   }
 
   /** Sends {@code claim} to the leader of {@code group}. */
-  public static RequestResult sendClaim(AdminClient client, GroupId group, AdminAction.ClaimSlots claim) {
-    return client.observeGroup(group).findLeader().map(leader -> client.send(leader.observation(), group, claim))
+  public static RequestResult sendClaim(
+      AdminClient client, GroupId group, AdminAction.ClaimSlots claim) {
+    return client
+        .observeGroup(group)
+        .findLeader()
+        .map(leader -> client.send(leader.observation(), group, claim))
         .orElse(RequestResult.reject("group " + group + " has no leader"));
   }
 
-  /** Waits briefly for recovered {@code groups} to confirm their slots, and returns a line for each problem. */
+  /**
+   * Waits briefly for recovered {@code groups} to confirm their slots, and returns a line for each
+   * problem.
+   */
   public static String describeRecovery(AdminClient client, List<GroupId> groups) {
-    String unconfirmed = String.join("", Parallel.map(groups, group -> describeUnconfirmedGroup(client, group)));
-    return unconfirmed.isEmpty() ? checkCoverage(client).map(SlotClaims::describeProblems).orElse("") : unconfirmed;
+    String unconfirmed =
+        String.join("", Parallel.map(groups, group -> describeUnconfirmedGroup(client, group)));
+    return unconfirmed.isEmpty()
+        ? checkCoverage(client).map(SlotClaims::describeProblems).orElse("")
+        : unconfirmed;
   }
 
   private static String describeUnconfirmedGroup(AdminClient client, GroupId group) {
-    if (findSlotsReport(client, group).isEmpty()) { return ""; }
-    RequestResult result = sendClaim(client, group, new AdminAction.ClaimSlots(SlotSet.EMPTY, List.of()));
-    return findSlotsReport(client, group).filter(report -> report.ownership().needsConfirmation())
-        .map(_ -> "%nGroup %s holds all requests until the other groups confirm its slots: %s. If they are lost, see claim-slots.".formatted(group, result.detail())).orElse("");
+    if (findSlotsReport(client, group).isEmpty()) {
+      return "";
+    }
+    RequestResult result =
+        sendClaim(client, group, new AdminAction.ClaimSlots(SlotSet.EMPTY, List.of()));
+    return findSlotsReport(client, group)
+        .filter(report -> report.ownership().needsConfirmation())
+        .map(_ ->
+            "%nGroup %s holds all requests until the other groups confirm its slots: %s. If they are lost, see claim-slots."
+                .formatted(group, result.detail()))
+        .orElse("");
   }
 
   private static Optional<SlotsReport> findSlotsReport(AdminClient client, GroupId group) {
-    return client.observeGroup(group).findLeader().map(leader -> leader.observation().status()).map(ProcessStatus::slots);
+    return client
+        .observeGroup(group)
+        .findLeader()
+        .map(leader -> leader.observation().status())
+        .map(ProcessStatus::slots);
   }
 }

@@ -41,7 +41,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private GroupState groupState;
   private boolean isMigrating;
   private boolean startsHistory;
-  private volatile SlotOwnership ownership;
+  private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
@@ -136,7 +136,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return startsHistory;
   }
 
-  /** Returns the ownership in the open entry. Any thread may call it. */
+  /** Returns the ownership in the open entry. */
   @Override
   public SlotOwnership getOwnership() {
     return ownership;

@@ -1,9 +1,10 @@
 package io.rejoindb.records.moves;
 
 import java.util.Arrays;
+
 /**
- * Paces a copy by the time from sending a batch to its reply. That includes the link's queue and the
- * target's commit and apply, and so the delay that the copy causes for other requests.
+ * Paces a copy by the time from sending a batch to its reply. That includes the link's queue and
+ * the target's commit and apply, and so the delay that the copy causes for other requests.
  */
 final class CopyWindow {
   private static final int MAX_BATCH_COUNT = 16;
@@ -23,7 +24,10 @@ final class CopyWindow {
   private long byteCount;
 
   boolean hasCapacity() {
-    return isEmpty() || (sentCount % CYCLE_BATCH_COUNT > SINGLE_BATCH_COUNT && sentCount - answeredCount < (int) batchCountLimit && byteCount < MAX_BYTES);
+    return isEmpty()
+        || (sentCount % CYCLE_BATCH_COUNT > SINGLE_BATCH_COUNT
+            && sentCount - answeredCount < (int) batchCountLimit
+            && byteCount < MAX_BYTES);
   }
 
   boolean isEmpty() {

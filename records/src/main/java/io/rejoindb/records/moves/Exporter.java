@@ -140,7 +140,9 @@ final class Exporter implements CopyStream.Listener {
   @Override
   public void onReady(MoveReply.Importing state) {
     SlotMove frozen = move;
-    if (frozen.step() == SlotMove.Step.FROZEN
+    if (frozen.step() == SlotMove.Step.RELEASED) {
+      contactTarget();
+    } else if (frozen.step() == SlotMove.Step.FROZEN
         && state.readyFreezeNumber() == frozen.freezeNumber()) {
       context.updateMove(
           frozen, keyspace -> SlotTransfers.releaseSlots(keyspace, frozen, state.keyCount()));

@@ -55,7 +55,7 @@ final class WriteExecutor {
   /** Returns the ownership after all executed requests, or null until the state has been read. */
   @Nullable SlotOwnership findOwnership() {
     WriterHandle current = handle;
-    return current == null ? null : current.getKeyspace().getOwnership();
+    return current == null ? null : current.findOwnership();
   }
 
   void start() {
@@ -102,6 +102,7 @@ final class WriteExecutor {
     if (!isStopped) {
       WriterHandle started = new WriterHandle(context, state.keyspace(), scheduler, builder);
       writerListener.accept(started);
+      started.publishOwnership();
       handle = started;
     }
     requestPass();

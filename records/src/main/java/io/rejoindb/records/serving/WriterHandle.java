@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
@@ -9,6 +10,7 @@ import io.rejoindb.records.store.RowReader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a protocol run tasks in the log order of one serving session. Its callbacks run on the write
@@ -22,6 +24,9 @@ public final class WriterHandle {
   private final EntryBuilder builder;
   private Runnable closeListener = () -> {};
   private volatile boolean isClosed;
+
+  /** Omits the intermediate states of a task, in one of which a slot may have no owner. */
+  private volatile @Nullable SlotOwnership publishedOwnership;
 
   WriterHandle(
       SessionContext context,
@@ -98,6 +103,7 @@ public final class WriterHandle {
    * commit.
    */
   public void addCommitAction(Consumer<LogIndex> action) {
+    publishOwnership();
     builder.getOpenProposal().addCommitAction(index -> runCallback(() -> action.accept(index)));
   }
 
@@ -129,6 +135,15 @@ public final class WriterHandle {
     context
         .port()
         .queryEntries(context.session(), query, result -> execute(() -> callback.accept(result)));
+  }
+
+  void publishOwnership() {
+    publishedOwnership = keyspace.getOwnership();
+  }
+
+  /** Any thread may call it. */
+  @Nullable SlotOwnership findOwnership() {
+    return publishedOwnership;
   }
 
   void close() {

@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.server.moves.MoveLogger;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
@@ -37,6 +36,7 @@ import io.rejoindb.server.gossip.Gossip;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.moves.MoveHost;
+import io.rejoindb.server.moves.MoveLogger;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
@@ -111,7 +111,9 @@ final class DataMember implements Member {
             this::findStatus,
             mismatch -> StorageEvents.reportFailure(node, mismatch));
     records.addOwnershipListener(gossip::onOwnershipChanged);
-records.addOwnershipListener(new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))::onOwnershipChanged);
+    records.addOwnershipListener(
+        new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))
+            ::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     moveHost = new MoveHost(node.getEventLoop(), node.getConnector(), topology, records);
     warmer = new StandbyWarmer(node, records, frontend);

@@ -67,9 +67,10 @@ public final class MoveHost implements MovePort {
 
   @Override
   public List<GroupId> listGroups() {
-    // Before gossip has arrived, the topology takes a removed group for the owner of its initial slots.
-var removedGroups = topology.getLayout().changes().removedGroups();
-return topology.listGroups().stream().filter(group -> !removedGroups.contains(group)).toList();
+    // Before gossip has arrived, the topology takes a removed group for the owner of its initial
+    // slots.
+    var removedGroups = topology.getLayout().changes().removedGroups();
+    return topology.listGroups().stream().filter(group -> !removedGroups.contains(group)).toList();
   }
 
   @Override

@@ -19,8 +19,8 @@ public enum LifecycleEvent {
   VOLUME_FAILED,
   HISTORY_REPLACED,
   SUPERSEDED,
-/** A step of a move, or of a new history's confirmation of its slots. */
-SLOTS_CHANGED,
+  /** A step of a move, or of a new history's confirmation of its slots. */
+  SLOTS_CHANGED,
   /** A connection attempt failed for a cause that an operator may need to fix. */
   PEER_REJECTED,
   CERTIFICATES_RELOADED,
