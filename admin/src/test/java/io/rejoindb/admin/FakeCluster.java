@@ -211,7 +211,7 @@ public final class FakeCluster implements ProcessGateway {
                 process.traffic,
                 process.usage,
                 process.configuration,
-                null));
+                process.slots));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

@@ -4,6 +4,7 @@ import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AdmissionRecord;
@@ -34,6 +35,8 @@ public final class FakeProcess {
 
   /** Null, as from release 0.1.0, unless a test sets it. */
   public ProcessConfiguration configuration;
+
+  public SlotsReport slots;
 
   public boolean running = true;
   public ProcessStatus.State state = ProcessStatus.State.RUNNING;

@@ -8,11 +8,14 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.keyspace.RecordLimits;
 import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.records.serving.WatchSet;
+import io.rejoindb.records.serving.Workers;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
@@ -186,6 +189,58 @@ class SlotMoveTest {
     assertThat(target.call("DBSIZE")).isEqualTo("20");
     assertThat(target.replica.log.stream().mapToLong(entry -> entry.payload().length).sum())
         .isLessThan(2_100_000);
+  }
+
+  @Test
+  void valueThatIsBeingStagedAtTheFreezeLeavesNoChunks() {
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    SteppedConnection writer =
+        source.replica.connect().send("SET {t} " + "v".repeat(RecordLimits.MAX_VALUE_BYTES));
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.CHUNK) > 0);
+
+    releaseMessages();
+    cluster.runUntil(() -> !writer.getReplies().isEmpty());
+    assertThat(writer.getReplies()).containsExactly("MOVED 1");
+    assertThat(cluster.groups).allMatch(group -> group.replica.countRows(RowFamily.CHUNK) == 0);
+  }
+
+  @Test
+  void forkThatRanBeforeAMoveIsNotMergedAfterIt() {
+    source.replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection writer = source.replica.start("MSET" + " {t} v".repeat(3_000));
+    List<Runnable> results = source.replica.runWorkersAndWithholdResults();
+    source.replica.releaseAll();
+    source.moveSlots(SLOTS, target);
+
+    source.replica.deliverResults(results);
+    cluster.runUntil(() -> !writer.getReplies().isEmpty());
+    assertThat(writer.getReplies()).containsExactly("MOVED 1");
+  }
+
+  @Test
+  void copyIncludesAWriteThatIsCommittedButNotApplied() {
+    startMoveAndHold(request -> request instanceof MoveRequest.Import start && !start.isDryRun());
+    source.replica.isApplyHeld = true;
+    source.call("SET {t} v");
+    cluster.isHeld = _ -> false;
+    cluster.runFor(Duration.ofMillis(5));
+
+    source.replica.releaseAll();
+    cluster.finishMoves();
+    assertThat(target.call("GET {t}")).isEqualTo("v");
+  }
+
+  @Test
+  void lateDuplicateOfABatchIsIgnored() {
+    source.call("SET {t} old");
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    MoveRequest firstBatch = cluster.messages.getFirst().request();
+    source.call("SET {t} new");
+    startMoveAndHold(MoveRequest.Acquire.class::isInstance);
+
+    cluster.<MoveReply>awaitResult(callback -> target.mover.handleRequest(firstBatch, callback));
+    releaseMessages();
+    assertThat(Stream.of("GET {t}", "DBSIZE").map(target::call)).containsExactly("new", "1");
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.GroupSettings;
-import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -93,10 +92,6 @@ final class SteppedCluster {
       try (RowView rows = replica.store.tryOpenSnapshot()) {
         return OwnershipRows.readOwnership(rows, List.of());
       }
-    }
-
-    boolean hasStep(SlotMove.Step step) {
-      return getOwnership().moves().stream().anyMatch(move -> move.step() == step);
     }
 
     RequestResult startMove(SlotSet slots, Group target) {

@@ -70,6 +70,7 @@ public final class ForcedRecovery {
         return "Group " + group + " is available; nothing was changed.";
       }
       GroupView.Responder source = findBestLog(view);
+      SlotClaims.checkRecoverySource(client, group, source.observation());
       RequestResult result =
           client.send(source.observation(), group, new AdminAction.ForceRecover(true));
       if (result.accepted()) {

@@ -1,14 +1,19 @@
 package io.rejoindb.admin.operation;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.HashMap;
@@ -60,6 +65,36 @@ public final class SlotClaims {
         + (coverage.duplicated().isEmpty()
             ? ""
             : "%nSlots %s are claimed by SEVERAL groups.".formatted(coverage.duplicated()));
+  }
+
+  /**
+   * Throws {@link AdminException} if {@code source} would serve moved slots, since its format
+   * cannot confirm them.
+   */
+  static void checkRecoverySource(AdminClient client, GroupId group, Observation source) {
+    if (source
+        .findConfiguration()
+        .map(ProcessConfiguration::activeFormat)
+        .filter(format -> format.isAtLeast(GroupFormat.SLOT_TAGS))
+        .isPresent()) {
+      return;
+    }
+    ClusterLayout layout = client.getConfig().getLayout();
+    SlotSet initialSlots = new SlotSet(layout.getInitialSlots(group));
+    boolean hasMoved =
+        client
+            .observeGroups(
+                layout.getGroups().stream().filter(other -> !other.equals(group)).toList())
+            .stream()
+            .flatMap(view -> view.observations().stream())
+            .flatMap(observation ->
+                Optional.ofNullable(observation.status()).map(ProcessStatus::slots).stream())
+            .anyMatch(report -> report.ownership().getHighestEpoch(initialSlots) > 0);
+    if (hasMoved) {
+      throw new AdminException(
+          "the best log of group %s, that of %s, is older than format %s, and slots of the group have moved since; restore a backup, or give its slots to another group with claim-slots"
+              .formatted(group, source.name(), GroupFormat.SLOT_TAGS));
+    }
   }
 
   /** Sends {@code claim} to the leader of {@code group}. */

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -106,6 +111,20 @@ class RecoveryOperationsTest {
                 .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
         .hasMessageContaining("orders-0-3 is running and may have the best log");
     assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void forcesNoRecoveryFromAnEarlierFormatAfterAMove(@TempDir Path otherDirectory)
+      throws IOException {
+    FakeCluster twoGroups = new FakeCluster(otherDirectory, new ClusterLayout("orders", 2, 5, 1));
+    SlotOwnership ownership =
+        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ofRange(0, 9), 1, null);
+    twoGroups.getProcess("orders-1-0").slots =
+        new SlotsReport(new GroupId(1), false, ownership, List.of());
+    Observation source = twoGroups.client.observeGroup(GROUP).observations().getFirst();
+
+    assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
+        .hasMessageContaining("slots of the group have moved");
   }
 
   @Test
