@@ -55,10 +55,7 @@ final class GroupConnections {
     for (TrafficClass trafficClass : leaderConnections.keySet()) {
       Connection connection = standbyConnections.get(trafficClass);
       if (connection == null || !connection.address.equals(standby)) {
-        connection = openConnection(standby);
-        // After this request, a standby holds calls that arrive before it knows of the change.
-        connection.send(Request.createInternal(GroupRefresher.STANDBY_REQUEST, reply -> {}));
-        standbyConnections.put(trafficClass, connection);
+        standbyConnections.put(trafficClass, openConnection(standby));
       }
     }
   }
@@ -76,6 +73,9 @@ final class GroupConnections {
   private Connection openConnection(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
     connection.open(context.identity().createHandshake(groupId));
+    // After this request, a leader that hands over redirects at once, and a standby holds calls
+    // that arrive before it knows of the change.
+    connection.send(Request.createInternal(GroupRefresher.STANDBY_REQUEST, reply -> {}));
     openConnections.add(connection);
     return connection;
   }

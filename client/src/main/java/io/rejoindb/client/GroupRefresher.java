@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.rejoindb.resp.Reply;
 import java.util.concurrent.TimeUnit;
 
@@ -14,10 +15,17 @@ final class GroupRefresher {
   /** Bounds the refreshes per second of an I/O thread, however many groups it uses. */
   private static final long DELAY_NANOS_PER_GROUP = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /**
+   * The standby is refreshed at random intervals from this to three times this. So the clients of a
+   * group connect to a new standby gradually, and not all during a leader change.
+   */
+  private static final long MIN_STANDBY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ClusterIdentity identity;
   private final GroupConnections connections;
   private final long maxDelayNanos;
   private long lastCallNanos = System.nanoTime();
+  private long nextStandbyRefreshNanos = System.nanoTime();
   private long deadlineNanos;
   private boolean isStale;
 
@@ -59,7 +67,11 @@ final class GroupRefresher {
     isStale = false;
     connection.send(
         Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark));
-    connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextStandbyRefreshNanos >= 0) {
+      nextStandbyRefreshNanos = nowNanos + ThreadLocalRandom.current().nextLong(MIN_STANDBY_INTERVAL_NANOS, 3 * MIN_STANDBY_INTERVAL_NANOS);
+      connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
+    }
   }
 
   /** Any other reply keeps the connections: their member may be the leader by now. */

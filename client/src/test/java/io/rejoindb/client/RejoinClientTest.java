@@ -198,9 +198,10 @@ class RejoinClientTest {
     }
     // Later refreshes must keep that connection.
     long refreshCount = first.countCommands("RJ.STANDBY");
-    while (first.countCommands("RJ.STANDBY") < refreshCount + 2) {
+    while (first.countCommands("RJ.STANDBY") < refreshCount + 1) {
       client.execute(WRITE);
     }
+    client.execute(WRITE); // Its reply follows that of the refresh.
     int acceptedCount = second.getAcceptedCount();
 
     electLeader(second);
@@ -241,6 +242,9 @@ class RejoinClientTest {
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofMillis(450));
+    // The handshake and the first refresh have one each, and later ones are a second apart.
+    long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+    assertThat(first.countCommands("RJ.STANDBY")).isLessThanOrEqualTo(3 + elapsedSeconds);
   }
 
   @Test
