@@ -1,7 +1,7 @@
 package io.rejoindb.client;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.rejoindb.resp.Reply;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -69,7 +69,10 @@ final class GroupRefresher {
         Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark));
     long nowNanos = System.nanoTime();
     if (nowNanos - nextStandbyRefreshNanos >= 0) {
-      nextStandbyRefreshNanos = nowNanos + ThreadLocalRandom.current().nextLong(MIN_STANDBY_INTERVAL_NANOS, 3 * MIN_STANDBY_INTERVAL_NANOS);
+      nextStandbyRefreshNanos =
+          nowNanos
+              + ThreadLocalRandom.current()
+                  .nextLong(MIN_STANDBY_INTERVAL_NANOS, 3 * MIN_STANDBY_INTERVAL_NANOS);
       connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
     }
   }

@@ -24,9 +24,9 @@ public final class RequestSampler {
   private long burstCount;
   private long usedUnitCount;
 
-  /** Creates the sampler for a standby that is cold at {@code nowNanos}. */
-  public RequestSampler(long nowNanos) {
-    nextBurstNanos = nowNanos;
+  /** Creates the sampler for a cold standby. It takes no request before {@code startNanos}. */
+  public RequestSampler(long startNanos) {
+    nextBurstNanos = startNanos;
   }
 
   /** Returns the commands to mirror for {@code request}, which are none if it is not sampled. */

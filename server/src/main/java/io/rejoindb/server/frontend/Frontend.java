@@ -263,6 +263,8 @@ public final class Frontend {
   private void onLeaderChanged() {
     if (isServing) {
       context.handover().recordServingEnd();
+    } else {
+      context.mirror().recordServingStart(getNanos());
     }
     isServing = context.replica().findSession() != null;
     loops.executeForEach(ClientConnection::onLeaderChanged);

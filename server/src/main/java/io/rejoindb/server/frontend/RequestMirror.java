@@ -15,20 +15,30 @@ public final class RequestMirror {
   /** The requests of this time share a packet. The last few before a pause wait for a later one. */
   private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A new leader needs its CPU time for its clients, until it has compiled their requests. */
+  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   private record Target(Channel channel, RequestSampler sampler) {}
 
   private volatile @Nullable Target target;
   private volatile long nextFlushNanos;
   private volatile boolean hasSeenRequest;
 
+  /** Confined to the core's event loop. */
+  private long servingStartNanos;
+
   RequestMirror() {}
+
+  void recordServingStart(long nowNanos) {
+    servingStartNanos = nowNanos;
+  }
 
   /** Mirrors to {@code channel}, which has no framing, until it closes. */
   public void startMirroring(Channel channel) {
     // The standby initializes the request path even if the group is idle.
     SyntheticRequests.sendRequests(channel);
     nextFlushNanos = new NettyTaskLoop(channel.eventLoop()).getNanos();
-    target = new Target(channel, new RequestSampler(nextFlushNanos));
+    target = new Target(channel, new RequestSampler(servingStartNanos + START_DELAY_NANOS));
   }
 
   /** Returns whether any client has sent this process a request for its group. */
