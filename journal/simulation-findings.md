@@ -243,3 +243,13 @@ On seeds 0 to 99,999, at f02908b with the fixes, the two rules disagree in 103. 
 In seed 119630681 the new member had copied one entry more than the member that it replaced, but not the entry that gave it a seat. It could not force a recovery, and its log
 made the other refuse. Ignoring that log would discard the best one that is left. The other member now copies it, as an ordinary coordinator would, and accepts the command's next
 request. The command had the same fault: it chose the member without a seat. If only that member has a log, it still cannot recover from it.
+
+## Eleven million seeds
+
+With those fixes, none of 11,112,509 new seeds failed. The build was commit 2a57156 without 5ab50a9, which was merged meanwhile. Each of 46 VMs with eight AMD EPYC
+cores ran `run --first F --count 1000000 --seconds S` for 22 to 28 minutes, with F at each million from 210 to 217 and from 228 to 265 million.
+591,166 more, from each of 484 to 490 million, passed at 3154d56.
+
+The largest seed had 6.7 million events, against a mean of 7,300 and a limit of 10 million. The runner does not name it, and it was not examined.
+
+A profile offered no cheap speed-up: no method takes more than 3.4%, and collections pause for 0.3 s in all.
