@@ -12,7 +12,7 @@ systems=${SYSTEMS:-rejoindb ${BASELINE:+baseline} etcd jraft}
 concurrency=${CONCURRENCY:-4096}
 
 order_options="--workload=orders --distribution=zipf --concurrency=$concurrency --warm-up=30s --duration=60s"
-order_options+=" --max-read-back-keys=50000"
+order_options+=" --max-read-back-keys=20000"
 
 declare -A options_by_case=(
   [writes]="--keys-per-group=100000 --concurrency=$concurrency --read-share=0"
