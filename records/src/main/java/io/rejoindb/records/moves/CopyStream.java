@@ -95,7 +95,7 @@ final class CopyStream {
     context.writer.readSnapshot(
         advancesScan ? lastIndex : LogIndex.ZERO,
         snapshot ->
-            new RowBatchReader(move.slots(), from)
+            new RowBatchReader(move.slots(), from, context.port.getScanBytes())
                 .readBatch(history, entries, snapshot, advancesScan),
         batch -> {
           if (!isClosed) {

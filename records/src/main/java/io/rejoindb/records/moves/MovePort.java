@@ -22,6 +22,14 @@ public interface MovePort {
 
   UUID drawMoveId();
 
+  /**
+   * Returns the size of a batch's new rows. They are one entry of the target, which delays the
+   * requests behind it.
+   */
+  default long getScanBytes() {
+    return 128 << 10;
+  }
+
   /** Returns the free space of this replica's volume. It is called on a worker. */
   long getAvailableBytes();
 

@@ -24,10 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one {@link RowBatch} of committed entries and a snapshot. It runs on a worker. */
 final class RowBatchReader implements EntryVisitor {
-  /** The new rows of a batch are one entry of the target, which delays the requests behind it. */
-  private static final long MIN_SCAN_BYTES = 128 << 10;
-
-  private static final long MAX_SCAN_BYTES = 512 << 10;
+  /** The scan keeps up with the changes of a batch, up to this multiple of its usual size. */
+  private static final int MAX_SCAN_FACTOR = 4;
 
   /** A row or a token costs the target about as much as this many further bytes. */
   private static final int ROW_OVERHEAD_BYTES = 128;
@@ -37,13 +35,15 @@ final class RowBatchReader implements EntryVisitor {
 
   private final SlotSet slots;
   private final RowKey startKey;
+  private final long scanBytes;
   private final Map<RowKey, RowBatch.Row> changedRows = new LinkedHashMap<>();
   private final List<RowRange> unreachableRanges = new ArrayList<>();
   private final List<TokenTable.StoredToken> tokens = new ArrayList<>();
   private final List<RowBatch.Row> newRows = new ArrayList<>();
   private long lastVersion;
 
-  RowBatchReader(SlotSet slots, @Nullable CopyPosition from) {
+  RowBatchReader(SlotSet slots, @Nullable CopyPosition from, long scanBytes) {
+    this.scanBytes = scanBytes;
     this.slots = slots;
     startKey = from == null ? SlotRows.START_KEY : from.nextKey();
   }
@@ -77,7 +77,7 @@ final class RowBatchReader implements EntryVisitor {
               snapshot,
               ranges,
               startKey,
-              Math.clamp(changedBytes, MIN_SCAN_BYTES, MAX_SCAN_BYTES),
+              Math.clamp(changedBytes, scanBytes, MAX_SCAN_FACTOR * scanBytes),
               this::addScannedRow);
     }
     return new RowBatch(

@@ -72,7 +72,7 @@ final class EntryBuilder {
         keyspace.updateGroupState(groupState);
       }
       boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
-      listener.onEntryStarted(keyspace.getLoggedClockMillis());
+      listener.onEntryStarted(keyspace.getLoggedClockMillis(), keyspace::getOwnership);
       if (!isShadow) {
         sweeper.startSweepIfDue(time, nowNanos);
         migrator.startStepIfDue(nowNanos);

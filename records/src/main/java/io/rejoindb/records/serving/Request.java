@@ -314,6 +314,9 @@ public final class Request {
 
   /** Returns whether the request may be executed in a state with {@code ownership}. */
   boolean isServedUnder(SlotOwnership ownership) {
+    if (sequence != null && ownership.needsConfirmation()) {
+      return false;
+    }
     return slot != NO_SLOT
         ? ownership.servesSlot(slot)
         : isLoopTask

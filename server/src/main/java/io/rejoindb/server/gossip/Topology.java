@@ -112,7 +112,7 @@ public final class Topology {
     revision.incrementAndGet();
   }
 
-  List<SlotClaim> getOwnClaims() {
+  public List<SlotClaim> getOwnClaims() {
     return ownClaims;
   }
 
@@ -283,7 +283,7 @@ public final class Topology {
   }
 
   /** Stores {@code view} if it is newer than the stored one, and returns whether it was. */
-  boolean mergeView(GroupView view) {
+  public boolean mergeView(GroupView view) {
     GroupView current = findView(view.group());
     if (current != null && !view.isNewerThan(current)) {
       return false;

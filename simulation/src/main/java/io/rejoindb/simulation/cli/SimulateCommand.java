@@ -1,10 +1,13 @@
 package io.rejoindb.simulation.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.simulation.experiment.AvailabilityEstimate;
 import io.rejoindb.simulation.experiment.ColdRestart;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.RunProfile;
 import io.rejoindb.simulation.run.RunResult;
 import io.rejoindb.simulation.run.SeedRange;
 import io.rejoindb.simulation.run.SeedRunner;
@@ -15,6 +18,7 @@ import io.rejoindb.simulation.site.SiteReport;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +36,18 @@ public final class SimulateCommand implements Callable<Integer> {
   @Spec
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
   private CommandSpec spec;
+
+  /** Selects the profile of each seed. */
+  static final class ProfileOption {
+    @Option(
+        names = "--profile",
+        description = "One of ${COMPLETION-CANDIDATES}. Default: by the seed.")
+    private @Nullable RunProfile profile;
+
+    RunProfile getProfile(long seed) {
+      return requireNonNullElse(profile, RunProfile.ofSeed(seed));
+    }
+  }
 
   public static void main(String[] arguments) {
     // The storage logs each injected corruption; the trace has it where it matters.
@@ -57,8 +73,8 @@ public final class SimulateCommand implements Callable<Integer> {
               defaultValue = "" + Long.MAX_VALUE,
               description = "Start no seed after this wall time (default: no limit).")
           long maxSeconds,
-      @Option(names = "--json", description = "Print the summary as one JSON object.")
-          boolean json) {
+      @Option(names = "--json", description = "Print the summary as one JSON object.") boolean json,
+      @CommandLine.Mixin ProfileOption profile) {
     if (firstSeed < 0 || seedCount < 1 || maxSeconds < 1 || threadCount < 0) {
       throw new ParameterException(
           spec.commandLine(),
@@ -67,7 +83,9 @@ public final class SimulateCommand implements Callable<Integer> {
     long startTime = System.nanoTime();
     Summary summary = new Summary();
     ProgressPrinter progress = new ProgressPrinter(summary, spec.commandLine().getErr());
-    new SeedRunner(threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors())
+    new SeedRunner(
+            threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors(),
+            profile::getProfile)
         .runSeeds(
             new SeedRange(firstSeed, firstSeed + seedCount),
             Duration.ofSeconds(maxSeconds),
@@ -86,9 +104,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs one seed and prints its trace.")
   int replaySeed(
       @Parameters(paramLabel = "SEED") long seed,
+      @CommandLine.Mixin ProfileOption profile,
       @Option(names = "--messages", description = "Also trace every message and request.")
           boolean messages) {
-    return printResult(SeededRun.run(seed, createTraceOutput(messages), Checkers.Scope.ALL));
+    return printResult(
+        SeededRun.run(
+            seed, profile.getProfile(seed), createTraceOutput(messages), Checkers.Scope.ALL));
   }
 
   @Command(

@@ -84,9 +84,13 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
     if (!watermarks.isEmpty() && random.drawChance(0.2)) {
       Watermark seen = watermarks.getLast();
       addHandshakeCommand(
-          "RJ.SESSION %s 0 %s %d %s"
+          "RJ.SESSION %s %s %s %d %s"
               .formatted(
-                  ServingHost.CLUSTER_ID, seen.historyId(), seen.epoch(), seen.position().index()));
+                  ServingHost.CLUSTER_ID,
+                  host.getGroup(),
+                  seen.historyId(),
+                  seen.epoch(),
+                  seen.position().index()));
     }
   }
 

@@ -12,10 +12,6 @@ import java.util.stream.Stream;
 
 /** Draws single commands on a few keys. Each seed leaves some commands out, and repeats others. */
 final class CommandGenerator {
-  /**
-   * Their slots are in the same order as their names, which is therefore the order of {@code KEYS}.
-   */
-  static final List<String> PARTITIONS = List.of("{b}", "{c}", "{d}");
 
   /** By their first letter, the keys mostly hold hashes, a number and strings. */
   static final List<String> KEY_NAMES = List.of("h0", "h1", "n0", "s0", "s1");

@@ -2,11 +2,13 @@ package io.rejoindb.simulation.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.history.Operation;
 import io.rejoindb.simulation.history.Operation.Content;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.model.ModelState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,10 +42,12 @@ final class OperationGenerator {
     keylessProbability = random.drawElement(List.of(0.0, 0.005, 0.04));
   }
 
-  List<Content> drawPipeline(int length) {
+  /** Most operations are on slots that a process with {@code ownership} accepts. */
+  List<Content> drawPipeline(int length, SlotOwnership ownership) {
     // Reads bypass the write executor only while their connection has no write in flight.
     boolean isReadOnly = random.drawChance(0.2);
-    return Stream.generate(() -> drawOperation(isReadOnly || random.drawChance(readProbability)))
+    return Stream.generate(
+            () -> drawOperation(isReadOnly || random.drawChance(readProbability), ownership))
         .limit(length)
         .toList();
   }
@@ -61,8 +65,16 @@ final class OperationGenerator {
     }
   }
 
-  private Content drawOperation(boolean isRead) {
-    String partition = CommandGenerator.PARTITIONS.get(random.nextInt(plan.partitionCount()));
+  private String drawPartition(SlotOwnership ownership) {
+    String partition;
+    do {
+      partition = ModelState.PARTITIONS.get(random.nextInt(plan.partitionCount()));
+    } while (!ownership.acceptsSlot(ModelState.computeSlot(partition)) && random.drawChance(0.9));
+    return partition;
+  }
+
+  private Content drawOperation(boolean isRead, SlotOwnership ownership) {
+    String partition = drawPartition(ownership);
     if (isRead || !random.drawChance(2 * transactionProbability)) {
       return Content.ofCommand(drawCommand(partition, isRead, true), !isRead);
     }
@@ -115,7 +127,7 @@ final class OperationGenerator {
     List<List<String>> onceCommands =
         onceCommandsByPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
     List<String> earlier =
-        onceCommands.isEmpty() || random.nextBoolean()
+        !plan.retriesTokens() || onceCommands.isEmpty() || random.nextBoolean()
             ? null
             : onceCommands
                 .reversed()

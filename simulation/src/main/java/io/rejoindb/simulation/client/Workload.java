@@ -4,6 +4,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.history.HistoryChecker;
@@ -35,6 +36,7 @@ public final class Workload implements Observer {
   private final Cluster cluster;
   private final EventLoop loop;
   private final SeededRandom random;
+  private final ClusterLoad load;
   private final WorkloadPlan plan;
   private final HistoryChecker checker;
   private final ServingHosts hosts;
@@ -44,33 +46,42 @@ public final class Workload implements Observer {
   private @Nullable FeedConsumer feedConsumer;
   private GroupFormat format;
   private int connectionCount;
-  private int operationCount;
+
   private boolean isStopped;
 
-  private Workload(Cluster cluster, WorkloadPlan plan) {
+  private Workload(Cluster cluster, GroupId group, ClusterLoad load) {
     this.cluster = cluster;
-    this.plan = plan;
+    this.load = load;
+    plan = load.plan;
     loop = cluster.getEnvironment().loop();
-    random = cluster.getEnvironment().random().fork();
-    checker = new HistoryChecker(loop, plan.serving().tokenPolicy().window());
-    hosts = new ServingHosts(cluster, plan.serving(), checker);
-    generator = new OperationGenerator(random, loop, plan);
+    random = load.random;
+    checker = new HistoryChecker(loop, group, load.history);
+    hosts = new ServingHosts(cluster, group, load.links, plan.serving(), checker);
+    generator = load.generator;
     format = plan.initialFormat();
   }
 
   /** Gives the processes of {@code cluster} their request paths, and clients. */
-  public static Workload attach(Cluster cluster, WorkloadPlan plan) {
-    Workload workload = new Workload(cluster, plan);
+  public static Workload attach(Cluster cluster, GroupId group, ClusterLoad load) {
+    Workload workload = new Workload(cluster, group, load);
     cluster.addObserver(workload.checker);
     cluster.addObserver(workload.hosts);
     cluster.addObserver(workload);
-    cluster.getEnvironment().counters().increment(plan.valueSize());
+    cluster.getEnvironment().counters().increment(load.plan.valueSize());
     return workload;
   }
 
   public void addFeedConsumer() {
     feedConsumer = new FeedConsumer(cluster, hosts, random.fork());
     cluster.addObserver(feedConsumer);
+  }
+
+  /** Sends a few pipelines to {@code process} within the next milliseconds. */
+  public void aimRequests(ReplicaProcess process) {
+    for (int count = random.nextInt(plan.clientCount()); count > 0; count--) {
+      loop.schedule(
+          random.drawLogUniform(10 * MICROSECOND, 20 * MILLISECOND), () -> sendPipeline(process));
+    }
   }
 
   /** Ends the load on a group that has converged, and checks what it has left behind. */
@@ -169,7 +180,10 @@ public final class Workload implements Observer {
     if (connection.listPendingOperations().size() < MAX_PENDING_OPERATION_COUNT) {
       int length =
           isLoadReduced() ? 1 : (int) random.drawLogUniform(1, plan.maxPipelineLength() + 1L);
-      operationCount += connection.sendPipeline(generator.drawPipeline(length)).size();
+      load.operationCount +=
+          connection
+              .sendPipeline(generator.drawPipeline(length, hosts.getHost(process).getOwnership()))
+              .size();
     }
     if (random.drawChance(0.02)) {
       loop.schedule(random.drawLogUniform(100 * MICROSECOND, 100 * MILLISECOND), connection::close);
@@ -177,7 +191,7 @@ public final class Workload implements Observer {
   }
 
   private boolean isLoadReduced() {
-    return operationCount >= plan.maxOperationCount();
+    return load.operationCount >= plan.maxOperationCount();
   }
 
   private ClientConnection openConnection(ReplicaProcess process) {

@@ -7,6 +7,7 @@ import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.server.frontend.FrontendOptions;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.model.ModelState;
 import io.rejoindb.simulation.serving.ServingSettings;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,8 @@ public record WorkloadPlan(
     int partitionCount,
     ValueSize valueSize,
     GroupFormat initialFormat,
-    ServingSettings serving) {
+    ServingSettings serving,
+    boolean retriesTokens) {
 
   /** The largest values of a seed. Most of its values are still short. */
   public enum ValueSize {
@@ -60,12 +62,30 @@ public record WorkloadPlan(
         isHeavy ? random.nextInt(2, 7) : 2,
         isHeavy ? random.drawElement(List.of(4, 12, 40)) : 3,
         valueSize == ValueSize.CHUNKED ? 500 : 1_500,
-        random.nextInt(1, CommandGenerator.PARTITIONS.size() + 1),
+        random.nextInt(1, ModelState.PARTITIONS.size() + 1),
         valueSize,
         isUpgraded
             ? new GroupFormat(random.nextInt(1, GroupFormat.LATEST.number()))
             : GroupFormat.LATEST,
-        drawServingSettings(random, valueSize));
+        drawServingSettings(random, valueSize),
+        true);
+  }
+
+  /**
+   * Returns a plan for groups that lose entries. Another group may remember the token of a lost
+   * write, so none is retried.
+   */
+  public WorkloadPlan withLostEntries() {
+    return new WorkloadPlan(
+        burstInterval,
+        clientCount,
+        maxPipelineLength,
+        maxOperationCount,
+        partitionCount,
+        valueSize,
+        GroupFormat.LATEST,
+        serving,
+        false);
   }
 
   private static ServingSettings drawServingSettings(SeededRandom random, ValueSize valueSize) {

@@ -56,6 +56,15 @@ public final class FaultInjector implements Observer {
 
   /** Runs the simulation until the mix's faults have struck, and ends those still in effect. */
   public void run() {
+    start();
+    while (hasTimedFaults()) {
+      runUntilNextFault();
+    }
+    group.environment().loop().runFor(context.drawDuration());
+    stop();
+  }
+
+  public void start() {
     group.cluster().addObserver(supervisor);
     group.cluster().addObserver(this);
     group.checkers().committedLog().addListener(operatorFaults);
@@ -63,15 +72,33 @@ public final class FaultInjector implements Observer {
     remainingTimedCount = mix.faultCount();
     remainingAimedCount = mix.faultCount();
     group.cluster().listProcesses().forEach(volumeFaults::takeSnapshot);
-    while (remainingTimedCount-- > 0) {
-      group.environment().loop().runFor(random.drawExponential(mix.meanInterval()));
-      if (random.drawChance(mix.waitForLeaderProbability())) {
-        waitForLeader();
-      }
-      volumeFaults.takeSnapshot(drawProcess());
-      injectFault(drawTarget());
+  }
+
+  public boolean hasTimedFaults() {
+    return remainingTimedCount > 0;
+  }
+
+  public void runUntilNextFault() {
+    remainingTimedCount--;
+    group.environment().loop().runFor(random.drawExponential(mix.meanInterval()));
+    if (random.drawChance(mix.waitForLeaderProbability())) {
+      waitForLeader();
     }
-    group.environment().loop().runFor(context.drawDuration());
+    volumeFaults.takeSnapshot(drawProcess());
+    injectFault(drawTarget(0.25));
+  }
+
+  /** Injects a fault within the next milliseconds, mostly at a leader. */
+  public void aimFault() {
+    if (remainingAimedCount-- > 0) {
+      context.scheduleFault(
+          random.drawLogUniform(10 * MICROSECOND, 20 * MILLISECOND),
+          () -> injectFault(drawTarget(0.8)));
+    }
+  }
+
+  /** Ends the faults that are still in effect. */
+  public void stop() {
     group.environment().trace().recordDecision("fault", () -> "faults stop");
     context.deactivate();
     operatorFaults.startAwaitedMembers();
@@ -127,9 +154,9 @@ public final class FaultInjector implements Observer {
     };
   }
 
-  private ReplicaProcess drawTarget() {
+  private ReplicaProcess drawTarget(double leaderProbability) {
     List<CoreHost> leaders = group.cluster().listServingCores();
-    return !leaders.isEmpty() && random.drawChance(0.25)
+    return !leaders.isEmpty() && random.drawChance(leaderProbability)
         ? random.drawElement(leaders).getProcess()
         : drawProcess();
   }

@@ -61,6 +61,10 @@ public record FaultMix(
         policyDraw == 0
             ? DamagePolicy.UNBOUNDED
             : policyDraw == 1 ? DamagePolicy.ANY_WITNESSES : DamagePolicy.WITHIN_BOUND;
+    return draw(random, policy);
+  }
+
+  public static FaultMix draw(SeededRandom random, DamagePolicy policy) {
     return new FaultMix(
         drawKinds(random, policy),
         drawTriggers(random),

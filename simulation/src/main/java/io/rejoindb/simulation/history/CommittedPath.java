@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.history;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class CommittedPath {
   private record Commit(Step step, long eventCount) {}
 
+  final GroupId group;
+  final boolean hasOtherGroups;
   private final HistoryId historyId;
   private final List<Commit> commits = new ArrayList<>();
 
-  CommittedPath(HistoryId historyId, Step root) {
+  CommittedPath(GroupId group, boolean hasOtherGroups, HistoryId historyId, Step root) {
+    this.group = group;
+    this.hasOtherGroups = hasOtherGroups;
     this.historyId = historyId;
     addStep(root, 0);
   }

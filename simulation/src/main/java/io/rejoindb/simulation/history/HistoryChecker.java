@@ -2,7 +2,9 @@ package io.rejoindb.simulation.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
@@ -18,7 +20,6 @@ import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.model.ModelState;
 import io.rejoindb.simulation.serving.ProposedEntry;
 import io.rejoindb.simulation.serving.ServingHosts;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -36,7 +37,9 @@ import java.util.Set;
  */
 public final class HistoryChecker implements Observer, ServingHosts.Listener {
   private final EventLoop loop;
-  private final Step root = Step.createRoot();
+  private final GroupId group;
+  private final ClusterHistory clusterHistory;
+  private final Step root;
   private final StepEvaluator evaluator;
   private final ReplyChecker replyChecker;
   private final Map<HistoryId, CommittedPath> paths = new LinkedHashMap<>();
@@ -48,10 +51,14 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   /** The writes that have no result yet, by their first command. */
   private final Map<List<String>, Operation> openWrites = new HashMap<>();
 
-  public HistoryChecker(EventLoop loop, Duration tokenWindow) {
+  public HistoryChecker(EventLoop loop, GroupId group, ClusterHistory clusterHistory) {
+    this.group = group;
+    this.clusterHistory = clusterHistory;
     this.loop = loop;
-    evaluator = new StepEvaluator(tokenWindow);
-    replyChecker = new ReplyChecker(paths.values(), evaluator);
+    root =
+        Step.createRoot(SlotOwnership.createInitial(clusterHistory.layout.getInitialSlots(group)));
+    evaluator = clusterHistory.evaluator;
+    replyChecker = new ReplyChecker(paths.values(), clusterHistory);
     lastStepsByWriteId.put(ClientRequest.NO_ID, root);
   }
 
@@ -101,7 +108,14 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   public void onEntryProposed(ProposedEntry entry) {
     long timeMillis = ProcessClocks.getCorrectMillis(loop);
     Step parent = requireNonNull(lastStepsByWriteId.get(entry.previousWriteId()));
-    Step step = new Step(parent, entry.historyId(), entry.clockMillis(), timeMillis, null);
+    Step step =
+        new Step(
+            parent,
+            entry.historyId(),
+            entry.clockMillis(),
+            timeMillis,
+            entry.initialOwnership(),
+            null);
     for (ProposedEntry.Write write : entry.writes()) {
       Operation operation = openWrites.get(write.firstCommand());
       if (operation == null) {
@@ -115,11 +129,22 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
               entry.historyId(),
               entry.clockMillis(),
               timeMillis,
+              write.ownership(),
               new Step.Execution(operation, write.reply(), write.isSnapshotRead()));
       operation.executions.add(step);
       if (operation.reply != null) {
         stepsAfterTheirReply.add(step);
       }
+    }
+    if (!step.ownership.equals(entry.finalOwnership())) {
+      step =
+          new Step(
+              step,
+              entry.historyId(),
+              entry.clockMillis(),
+              timeMillis,
+              entry.finalOwnership(),
+              null);
     }
     lastStepsByWriteId.put(entry.writeId(), step);
   }
@@ -152,7 +177,14 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   }
 
   private CommittedPath getPath(HistoryId historyId) {
-    return paths.computeIfAbsent(historyId, _ -> new CommittedPath(historyId, root));
+    return paths.computeIfAbsent(
+        historyId,
+        _ -> {
+          CommittedPath path =
+              new CommittedPath(group, clusterHistory.layout.groupCount() > 1, historyId, root);
+          clusterHistory.owners.addPath(path);
+          return path;
+        });
   }
 
   private void commitEntry(HistoryId historyId, long writeId) {

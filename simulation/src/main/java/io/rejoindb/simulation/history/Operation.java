@@ -2,8 +2,8 @@ package io.rejoindb.simulation.history;
 
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.model.ModelState;
+import io.rejoindb.simulation.serving.GroupLinks;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +50,9 @@ public final class Operation {
   /** The earliest reached time that any leader has had while the operation was pending. */
   long minReachedMillis = Long.MAX_VALUE;
 
+  /** Empty if no command has a key. */
+  final String keyPartition;
+
   /** Empty if a command has no key. */
   private final String partition;
 
@@ -64,11 +67,13 @@ public final class Operation {
     this.pipeline = pipeline;
     this.index = index;
     this.watches = watches;
-    partition =
+    List<String> partitions =
         content.commands.stream()
             .map(words -> words.size() == 1 ? "" : ModelState.getPartition(words.get(1)))
-            .min(Comparator.naturalOrder())
-            .orElseThrow();
+            .sorted()
+            .toList();
+    partition = partitions.getFirst();
+    keyPartition = partitions.getLast();
   }
 
   public Content getContent() {
@@ -95,6 +100,15 @@ public final class Operation {
       case "NOTAPPLIED", "MOVED", "ROLLEDBACK", "EXECABORT" -> true;
       default -> isAbortedBeforeExecution;
     };
+  }
+
+  /** Returns false once the reply shows that the operation was not sent to another group. */
+  boolean mayBeRedirectedToGroup() {
+    return reply == null
+        || isAbortedBeforeExecution
+        || getErrorCode().equals("EXECABORT")
+        || (reply instanceof Reply.SimpleError error
+            && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host()));
   }
 
   /** Returns the first word of the reply, or an empty string unless that is an error. */

@@ -31,12 +31,22 @@ final class PipelineOrder {
     if (earlier.content.isWrite()
         && !earlier.connection.hasIndependentWrites
         && earlier.pipeline.equals(committed.pipeline)
+        && !isInOtherGroup(path, earlier, committed)
         && earlier.executions.stream()
             .noneMatch(step -> path.containsStep(step) || !path.isOwnStep(step))) {
       throw new Violation(
           "PipelinesHaveNoHoles",
           committed + " commits without " + earlier + ", which got " + earlier.reply);
     }
+  }
+
+  /** A write to a slot that stays is executed behind one whose slot is in another group. */
+  private static boolean isInOtherGroup(
+      CommittedPath path, Operation earlier, Operation committed) {
+    return path.hasOtherGroups
+        && !earlier.keyPartition.isEmpty()
+        && !earlier.keyPartition.equals(committed.keyPartition)
+        && earlier.mayBeRedirectedToGroup();
   }
 
   /** Returns the least depth that {@code read} may observe. */

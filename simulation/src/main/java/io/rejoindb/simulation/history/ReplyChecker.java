@@ -24,12 +24,13 @@ final class ReplyChecker {
 
   private final Collection<CommittedPath> paths;
   private final StepEvaluator evaluator;
-  private final VersionsNeverRepeat versions = new VersionsNeverRepeat();
+  private final VersionsNeverRepeat versions;
 
   /** {@code paths} is a view with one path for each history, oldest first. */
-  ReplyChecker(Collection<CommittedPath> paths, StepEvaluator evaluator) {
+  ReplyChecker(Collection<CommittedPath> paths, ClusterHistory history) {
     this.paths = paths;
-    this.evaluator = evaluator;
+    evaluator = history.evaluator;
+    versions = history.versions;
   }
 
   void checkReply(Operation operation) {

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.model.ModelState;
@@ -9,8 +10,8 @@ import io.rejoindb.simulation.model.ReplyPattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start of a proposed entry, which sets the clock, or one write of that entry. Steps form a
- * tree, in which each history commits one path.
+ * The start of a proposed entry, which sets the clock, one write of that entry, or its end if the
+ * ownership has changed. Steps form a tree, in which each history commits one path.
  */
 final class Step {
   /**
@@ -31,6 +32,10 @@ final class Step {
   final long clockMillis;
   final long proposalTimeMillis;
   final @Nullable Execution execution;
+
+  /** As the leader reports it. It takes effect before the execution. */
+  final SlotOwnership ownership;
+
   private @Nullable ModelState state;
   private ReplyPattern expectedReply = ReplyPattern.NULL;
 
@@ -39,7 +44,9 @@ final class Step {
       @Nullable HistoryId historyId,
       long clockMillis,
       long proposalTimeMillis,
+      SlotOwnership ownership,
       @Nullable Execution execution) {
+    this.ownership = ownership;
     this.parent = parent;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.historyId = historyId;
@@ -48,10 +55,16 @@ final class Step {
     this.execution = execution;
   }
 
-  static Step createRoot() {
-    Step root = new Step(null, null, 0, 0, null);
+  static Step createRoot(SlotOwnership ownership) {
+    Step root = new Step(null, null, 0, 0, ownership, null);
     root.state = ModelState.EMPTY;
     return root;
+  }
+
+  /** An empty {@code partition} stands for commands without a key. */
+  boolean servesPartition(String partition) {
+    return !ownership.needsConfirmation()
+        && (partition.isEmpty() || ownership.servesSlot(ModelState.computeSlot(partition)));
   }
 
   /** Returns whether a write took effect exactly here. */

@@ -12,11 +12,9 @@ import io.rejoindb.simulation.model.ModelExecution;
 import io.rejoindb.simulation.model.ModelState;
 import io.rejoindb.simulation.model.ReplyPattern;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs operations in the model. */
@@ -25,13 +23,15 @@ final class StepEvaluator {
   private static final long OWN_CLOCK_TOLERANCE_MILLIS = 50;
 
   private final long tokenWindowMillis;
+  private final SlotsHaveOneOwner owners;
 
   /** The steps in which each token was used for the first time, or again after its window. */
-  private final Map<String, List<Step>> firstUsesByToken = new HashMap<>();
+  private final IdentityHashMap<ModelState.TokenUse, Step> firstUses = new IdentityHashMap<>();
 
   private long clockToleranceMillis = 1;
 
-  StepEvaluator(Duration tokenWindow) {
+  StepEvaluator(Duration tokenWindow, SlotsHaveOneOwner owners) {
+    this.owners = owners;
     tokenWindowMillis = tokenWindow.toMillis();
   }
 
@@ -44,7 +44,7 @@ final class StepEvaluator {
 
   /** Computes the result of {@code step}, whose parent is the last step of {@code path}. */
   void evaluateStep(CommittedPath path, Step step) {
-    ModelState state = path.getLastStep().getState();
+    ModelState state = owners.enterStep(path, step);
     Step.Execution execution = step.execution;
     if (execution == null) {
       if (step.clockMillis > step.proposalTimeMillis + clockToleranceMillis) {
@@ -52,7 +52,7 @@ final class StepEvaluator {
             "KeysNeverExpireEarly",
             "an entry of " + step.proposalTimeMillis + " logs the time " + step.clockMillis);
       }
-      step.setResult(state.expireKeys(step.clockMillis), ReplyPattern.NULL);
+      step.setResult(state, ReplyPattern.NULL);
       return;
     }
     Operation operation = execution.operation();
@@ -62,17 +62,25 @@ final class StepEvaluator {
       step.setResult(state, ReplyPattern.NULL);
       return;
     }
+    if (!step.servesPartition(operation.keyPartition)) {
+      throw Violation.createFor(
+          owners,
+          operation + " commits in group " + path.group + ", which does not serve its slot");
+    }
     if (hasWatchedKeyChanged(path, operation, state)) {
       throw new Violation(
           "WatchedKeysAreUnchanged",
           operation + " commits after a change to a key of " + operation.watches);
     }
     if (operation.content.isCommand("RJ.ONCE")) {
-      state = forgetAgedToken(path, step, state);
+      state = forgetAgedToken(step, state);
     }
     ModelExecution model = createModel(state, step, operation);
     ReplyPattern reply = executeOperation(model, operation);
     step.setResult(model.getState(), reply);
+    if (operation.content.isCommand("RJ.ONCE")) {
+      firstUses.putIfAbsent(requireNonNull(findTokenUse(model.getState(), operation)), step);
+    }
   }
 
   /**
@@ -82,7 +90,9 @@ final class StepEvaluator {
       CommittedPath path, Step step, ModelState state, Operation operation) {
     ModelExecution model = createModel(state, step, operation);
     ReplyPattern reply = executeOperation(model, operation);
-    return model.getState().equals(state) && !hasWatchedKeyChanged(path, operation, state)
+    return model.getState().equals(state)
+            && step.servesPartition(operation.keyPartition)
+            && !hasWatchedKeyChanged(path, operation, state)
         ? reply
         : null;
   }
@@ -90,27 +100,31 @@ final class StepEvaluator {
   private ModelExecution createModel(ModelState state, Step step, Operation operation) {
     long minTimeMillis =
         operation.pipeline.sendTimeMillis() - clockToleranceMillis - OWN_CLOCK_TOLERANCE_MILLIS;
-    return new ModelExecution(state, step.clockMillis, minTimeMillis);
+    return new ModelExecution(
+        state, step.clockMillis, minTimeMillis, !step.ownership.moves().isEmpty());
   }
 
   /**
    * After the window, a token may or may not be known. Clients that retry so late end their command
    * with a new version, so the leader's reply tells which.
    */
-  private ModelState forgetAgedToken(CommittedPath path, Step step, ModelState state) {
-    String token = requireNonNull(step.execution).operation().content.commands().getFirst().get(2);
-    List<Step> firstUses = firstUsesByToken.computeIfAbsent(token, _ -> new ArrayList<>());
-    Step firstUse =
-        firstUses.reversed().stream().filter(path::containsStep).findFirst().orElse(null);
+  private ModelState forgetAgedToken(Step step, ModelState state) {
+    Operation operation = requireNonNull(step.execution).operation();
+    Step firstUse = firstUses.get(findTokenUse(state, operation));
     boolean isForgotten =
         firstUse != null
             && step.proposalTimeMillis - firstUse.proposalTimeMillis + clockToleranceMillis
                 >= tokenWindowMillis
             && !Arrays.equals(encodeReply(step), encodeReply(firstUse));
-    if (firstUse == null || isForgotten) {
-      firstUses.add(step);
-    }
-    return isForgotten ? state.forgetToken(token) : state;
+    return isForgotten ? state.forgetToken(operation.keyPartition, getToken(operation)) : state;
+  }
+
+  private static ModelState.@Nullable TokenUse findTokenUse(ModelState state, Operation operation) {
+    return state.findTokenUse(operation.keyPartition, getToken(operation));
+  }
+
+  private static String getToken(Operation operation) {
+    return operation.content.commands().getFirst().get(2);
   }
 
   private static byte[] encodeReply(Step step) {

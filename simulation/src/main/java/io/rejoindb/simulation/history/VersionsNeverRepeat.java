@@ -7,12 +7,21 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The versions that clients see in a slot are distinct, and grow along every history. */
+/**
+ * The versions that clients see in a slot are distinct, and grow along every history and across
+ * moves.
+ */
 final class VersionsNeverRepeat {
   private record Observation(long ordinal, CommittedPath path) {}
 
   private final Map<String, NavigableMap<Long, Observation>> observationsByPartition =
       new HashMap<>();
+
+  private final SlotsHaveOneOwner owners;
+
+  VersionsNeverRepeat(SlotsHaveOneOwner owners) {
+    this.owners = owners;
+  }
 
   /** Records the first reply that shows the version with {@code origin}. */
   void addVersion(
@@ -23,10 +32,10 @@ final class VersionsNeverRepeat {
     var higher = observations.higherEntry(version);
     if (observations.put(version, new Observation(origin.ordinal(), path)) != null
         || (lower != null
-            && lower.getValue().path.equals(path)
+            && (!owners.hasForcedHistory() || lower.getValue().path.equals(path))
             && lower.getValue().ordinal > origin.ordinal())
         || (higher != null
-            && higher.getValue().path.equals(path)
+            && (!owners.hasForcedHistory() || higher.getValue().path.equals(path))
             && higher.getValue().ordinal < origin.ordinal())) {
       throw Violation.createFor(
           this, operation + " shows version " + version + ", which is repeated or out of order");

@@ -4,7 +4,7 @@ package io.rejoindb.simulation.invariant;
 public final class BeyondFaultBound extends Error {
   private static final long serialVersionUID = 1L;
 
-  BeyondFaultBound(String detail) {
+  public BeyondFaultBound(String detail) {
     super(detail, null, false, false);
   }
 }

@@ -22,10 +22,16 @@ public final class Trace {
 
   private final EventLoop loop;
   private final Output output;
+  private final String actorPrefix;
 
-  Trace(EventLoop loop, Output output) {
+  Trace(EventLoop loop, Output output, String actorPrefix) {
+    this.actorPrefix = actorPrefix;
     this.loop = loop;
     this.output = output;
+  }
+
+  Trace withActorPrefix(String prefix) {
+    return new Trace(loop, output, prefix);
   }
 
   public void recordDecision(Object actor, Supplier<String> text) {
@@ -41,7 +47,9 @@ public final class Trace {
       double seconds = (double) loop.getTime() / EventLoop.SECOND;
       output
           .sink()
-          .accept(String.format(Locale.ROOT, "%11.6f %-9s %s", seconds, actor, text.get()));
+          .accept(
+              String.format(
+                  Locale.ROOT, "%11.6f %-9s %s", seconds, actorPrefix + actor, text.get()));
     }
   }
 }

@@ -30,6 +30,9 @@ final class KeyModel {
           new ReplyPattern.Elements(
               model.getState().listKeys().stream().map(ReplyPattern::ofText).toList());
       case "FLUSHALL" -> {
+        if (model.hasMoves) {
+          throw new ModelError("NOTAPPLIED");
+        }
         model.setState(model.getState().removeRecords(_ -> true));
         yield ReplyPattern.OK;
       }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the commands of one request, all at one time. */
 public final class ModelExecution {
+  final boolean hasMoves;
   private final long clockMillis;
   private final long minTimeMillis;
   private ModelState state;
@@ -18,8 +19,10 @@ public final class ModelExecution {
    *
    * @param clockMillis the time by which keys have expired
    * @param minTimeMillis the earliest time at which a time to live may start
+   * @param hasMoves whether the group has an unfinished move
    */
-  public ModelExecution(ModelState state, long clockMillis, long minTimeMillis) {
+  public ModelExecution(ModelState state, long clockMillis, long minTimeMillis, boolean hasMoves) {
+    this.hasMoves = hasMoves;
     this.state = state;
     this.clockMillis = clockMillis;
     this.minTimeMillis = minTimeMillis;

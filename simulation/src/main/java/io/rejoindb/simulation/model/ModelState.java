@@ -1,5 +1,8 @@
 package io.rejoindb.simulation.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.rejoindb.resp.HashSlots;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The records and tokens at one point of a history. Immutable. */
 public final class ModelState {
-  public static final ModelState EMPTY = new ModelState(new TreeMap<>(), Map.of(), 0, null);
+  public static final ModelState EMPTY = new ModelState(new TreeMap<>(), Map.of(), 0, Map.of());
+
+  /**
+   * Their slots are in the same order as their names, which is therefore the order of {@code KEYS}.
+   */
+  public static final List<String> PARTITIONS = List.of("{b}", "{c}", "{d}");
 
   /** A linked list, newest first. A null {@code reply} marks a token as forgotten. */
-  record TokenUse(
+  public record TokenUse(
       String token,
       List<String> command,
       @Nullable ReplyPattern reply,
@@ -26,22 +34,26 @@ public final class ModelState {
   private final Map<String, Variable> lastVersions;
 
   private final long versionCount;
-  private final @Nullable TokenUse lastTokenUse;
+  private final Map<String, TokenUse> lastTokenUsesByPartition;
 
   private ModelState(
       NavigableMap<String, ModelRecord> records,
       Map<String, Variable> lastVersions,
       long versionCount,
-      @Nullable TokenUse lastTokenUse) {
+      Map<String, TokenUse> lastTokenUsesByPartition) {
     this.records = records;
     this.lastVersions = lastVersions;
     this.versionCount = versionCount;
-    this.lastTokenUse = lastTokenUse;
+    this.lastTokenUsesByPartition = lastTokenUsesByPartition;
   }
 
   /** Returns the start of {@code key} up to the end of its tag. */
   public static String getPartition(String key) {
     return key.substring(0, key.indexOf('}') + 1);
+  }
+
+  public static int computeSlot(String key) {
+    return HashSlots.computeSlot(key.getBytes(ISO_8859_1));
   }
 
   public List<String> listKeys() {
@@ -53,8 +65,29 @@ public final class ModelState {
     return removeRecords(record -> record.isExpiredAt(timeMillis));
   }
 
-  public ModelState forgetToken(String token) {
-    return addTokenUse(token, List.of(), null);
+  public ModelState forgetToken(String partition, String token) {
+    return addTokenUse(partition, token, List.of(), null);
+  }
+
+  /** Returns a state whose records and tokens of {@code partition} are those of {@code source}. */
+  public ModelState replacePartition(String partition, ModelState source) {
+    return new ModelState(
+        replaceEntries(records, partition, source.records),
+        replaceEntries(lastVersions, partition, source.lastVersions),
+        Math.max(versionCount, source.versionCount),
+        replaceEntries(lastTokenUsesByPartition, partition, source.lastTokenUsesByPartition));
+  }
+
+  private static <V> NavigableMap<String, V> replaceEntries(
+      Map<String, V> target, String prefix, Map<String, V> source) {
+    NavigableMap<String, V> result = new TreeMap<>(target);
+    result.keySet().removeIf(key -> key.startsWith(prefix));
+    source.forEach((key, value) -> {
+      if (key.startsWith(prefix)) {
+        result.put(key, value);
+      }
+    });
+    return result;
   }
 
   /** Returns whether {@code key} was written, deleted or expired after {@code earlier}. */
@@ -78,7 +111,7 @@ public final class ModelState {
     newRecords.put(key, new ModelRecord(string, fields, version, expiryTime));
     Map<String, Variable> newVersions = new HashMap<>(lastVersions);
     newVersions.put(key, version);
-    return new ModelState(newRecords, newVersions, versionCount + 1, lastTokenUse);
+    return new ModelState(newRecords, newVersions, versionCount + 1, lastTokenUsesByPartition);
   }
 
   ModelState removeRecords(Predicate<ModelRecord> isRemoved) {
@@ -87,19 +120,21 @@ public final class ModelState {
     }
     NavigableMap<String, ModelRecord> newRecords = new TreeMap<>(records);
     newRecords.values().removeIf(isRemoved);
-    return new ModelState(newRecords, lastVersions, versionCount, lastTokenUse);
+    return new ModelState(newRecords, lastVersions, versionCount, lastTokenUsesByPartition);
   }
 
-  @Nullable TokenUse findTokenUse(String token) {
-    TokenUse use = lastTokenUse;
+  public @Nullable TokenUse findTokenUse(String partition, String token) {
+    TokenUse use = lastTokenUsesByPartition.get(partition);
     while (use != null && !use.token.equals(token)) {
       use = use.previous;
     }
     return use;
   }
 
-  ModelState addTokenUse(String token, List<String> command, @Nullable ReplyPattern reply) {
-    return new ModelState(
-        records, lastVersions, versionCount, new TokenUse(token, command, reply, lastTokenUse));
+  ModelState addTokenUse(
+      String partition, String token, List<String> command, @Nullable ReplyPattern reply) {
+    Map<String, TokenUse> uses = new HashMap<>(lastTokenUsesByPartition);
+    uses.put(partition, new TokenUse(token, command, reply, uses.get(partition)));
+    return new ModelState(records, lastVersions, versionCount, uses);
   }
 }

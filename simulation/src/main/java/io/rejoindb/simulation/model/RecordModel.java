@@ -113,14 +113,14 @@ final class RecordModel {
   private static ReplyPattern executeOnce(ModelExecution model, List<String> words) {
     String token = words.get(2);
     List<String> arguments = words.subList(1, words.size());
-    ModelState.TokenUse use = model.getState().findTokenUse(token);
+    ModelState.TokenUse use = model.getState().findTokenUse(words.get(1), token);
     if (use != null && use.reply() != null) {
       return use.command().equals(arguments)
           ? use.reply()
           : new ReplyPattern.ErrorCode("TOKENREUSED");
     }
     ReplyPattern reply = model.executeCommand(words.subList(3, words.size()));
-    model.setState(model.getState().addTokenUse(token, arguments, reply));
+    model.setState(model.getState().addTokenUse(words.get(1), token, arguments, reply));
     return reply;
   }
 }

@@ -11,12 +11,15 @@ public enum RunProfile {
   HEAVY_LOAD,
 
   /** That load on a group of three, with only the faults that end or stall a leader's session. */
-  LEADER_CHANGES;
+  LEADER_CHANGES,
+  /** Two or three groups with faults of their own, between which slots move. */
+  SLOT_MOVES;
 
   private static final List<RunProfile> CYCLE =
-      List.of(LIGHT_LOAD, HEAVY_LOAD, LIGHT_LOAD, HEAVY_LOAD, LEADER_CHANGES);
+      List.of(
+          LIGHT_LOAD, HEAVY_LOAD, LIGHT_LOAD, HEAVY_LOAD, LEADER_CHANGES, LIGHT_LOAD, SLOT_MOVES);
 
-  static RunProfile ofSeed(long seed) {
+  public static RunProfile ofSeed(long seed) {
     return CYCLE.get(Math.floorMod(seed, CYCLE.size()));
   }
 }

@@ -29,11 +29,12 @@ public final class SeedRunner {
   private final Duration seedTimeout;
   private final LongFunction<RunResult> simulation;
 
-  public SeedRunner(int threadCount) {
+  public SeedRunner(int threadCount, LongFunction<RunProfile> profileBySeed) {
     this(
         threadCount,
         SEED_TIMEOUT,
-        seed -> SeededRun.run(seed, Trace.Output.NONE, Checkers.Scope.ALL));
+        seed ->
+            SeededRun.run(seed, profileBySeed.apply(seed), Trace.Output.NONE, Checkers.Scope.ALL));
   }
 
   SeedRunner(int threadCount, Duration seedTimeout, LongFunction<RunResult> simulation) {

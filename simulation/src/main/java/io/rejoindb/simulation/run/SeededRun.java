@@ -2,6 +2,9 @@ package io.rejoindb.simulation.run;
 
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.simulation.client.ClusterLoad;
 import io.rejoindb.simulation.client.Workload;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
@@ -14,10 +17,11 @@ import io.rejoindb.simulation.fault.WallClockFaults;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.serving.GroupLinks;
 
 /** One seed: creates a group, injects the seed's faults under load, and requires convergence. */
 public final class SeededRun {
-  private static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
+  static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final int FEED_SEED_INTERVAL = 3;
   private static final long OPERATOR_DELAY = 2 * SECOND;
   private static final long MAX_EVENT_COUNT = 10_000_000;
@@ -50,6 +54,9 @@ public final class SeededRun {
       long seed, RunProfile profile, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
     environment.loop().setMaxEventCount(MAX_EVENT_COUNT);
+    if (profile == RunProfile.SLOT_MOVES) {
+      return RunResult.capture(seed, environment, new MoveRun(environment, scope)::execute);
+    }
     SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
       run.group.cluster().addObserver(new RepeatedHandovers(environment));
@@ -64,9 +71,17 @@ public final class SeededRun {
     return result;
   }
 
+  /** The layout has a name for each seat of the largest group. */
+  static ClusterLayout createLayout(int groupCount) {
+    return new ClusterLayout("simulated", groupCount, 7, 0);
+  }
+
   private Verdict execute(boolean hasFeedConsumer) {
     environment.trace().recordDecision("plan", plan::toString);
-    Workload workload = Workload.attach(group.cluster(), plan.workload());
+    GroupLinks links = new GroupLinks(environment, createLayout(1), GroupLinks.Settings.RELIABLE);
+    Workload workload =
+        Workload.attach(
+            group.cluster(), new GroupId(0), new ClusterLoad(environment, plan.workload(), links));
     if (hasFeedConsumer) {
       workload.addFeedConsumer();
     }
@@ -79,7 +94,7 @@ public final class SeededRun {
       convergence.requireConvergence(CONVERGENCE_TIMEOUT);
     }
     new FaultInjector(group, plan.faults(), init).run();
-    Verdict verdict = waitForConvergence();
+    Verdict verdict = waitForConvergence(group);
     if (verdict == Verdict.CONVERGED
         && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
       group.checkers().provenReplicas().checkAdmissions();
@@ -91,7 +106,9 @@ public final class SeededRun {
   }
 
   /** The operator acts only beyond the fault bound, or on what a forced recovery left behind. */
-  private Verdict waitForConvergence() {
+  static Verdict waitForConvergence(Group group) {
+    Environment environment = group.environment();
+    Convergence convergence = new Convergence(group);
     Verdict verdict = Verdict.CONVERGED;
     long deadline = environment.loop().getTime() + CONVERGENCE_TIMEOUT;
     while (!convergence.waitUntilConverged(OPERATOR_DELAY)) {

@@ -2,6 +2,8 @@ package io.rejoindb.simulation.serving;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
@@ -13,15 +15,18 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.records.serving.ShadowService;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.MemoryRowStore;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowStore;
 import io.rejoindb.server.frontend.Frontend;
 import io.rejoindb.server.frontend.FrontendCounter;
 import io.rejoindb.server.frontend.LocalReplica;
+import io.rejoindb.server.gossip.GroupView;
 import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.standby.MirrorReceiver;
@@ -40,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +53,14 @@ import org.jspecify.annotations.Nullable;
 /** The production frontend and request path of one data member's process. */
 public final class ServingHost implements LocalReplica {
   public static final ClusterId CLUSTER_ID = new ClusterId(new UUID(0, 1));
-  private static final ClusterLayout LAYOUT = new ClusterLayout("simulated", 1, 7, 0);
-  private static final GroupId GROUP = new GroupId(0);
 
   /** The chance that the apply thread runs just before a read of the store. */
   private static final double CONCURRENT_APPLY_PROBABILITY = 0.1;
 
   private final Environment environment;
+  private final GroupId group;
+  private final GroupLinks links;
+  private final ClusterLayout layout;
   private final ReplicaProcess process;
   private final ServingSettings settings;
   private final SeededRandom random;
@@ -61,6 +68,7 @@ public final class ServingHost implements LocalReplica {
   private final SimulatedEventLoop coreLoop;
   private final SimulatedPort port;
   private final RequestService requests;
+  private final SlotMover mover;
   private final Topology topology;
   private final Frontend frontend;
   private final StandbyHost standbyHost;
@@ -69,22 +77,31 @@ public final class ServingHost implements LocalReplica {
   /** Every store that a session has used. */
   private final Set<MemoryRowStore> stores = new LinkedHashSet<>();
 
-  private CoreView view = CoreView.createEmpty(GROUP);
+  private CoreView view;
+  private SlotOwnership ownership;
   private boolean isDraining;
 
   ServingHost(
       Cluster cluster,
+      GroupId group,
+      GroupLinks links,
       ReplicaProcess process,
       ServingSettings settings,
       ServingHosts.Listener listener,
+      Consumer<SlotOwnership> onStepProposed,
       Function<ReplicaProcess, ServingHost> hostFinder) {
     this.process = process;
     this.settings = settings;
+    this.group = group;
+    this.links = links;
+    layout = links.getLayout();
+    view = CoreView.createEmpty(group);
+    ownership = SlotOwnership.createInitial(layout.getInitialSlots(group));
     environment = cluster.getEnvironment();
     random = environment.random().fork();
     threads = new ProcessThreads(environment, process, random, settings.stallProbability());
     coreLoop = threads.createEventLoop();
-    port = new SimulatedPort(cluster, coreLoop, listener);
+    port = new SimulatedPort(cluster, coreLoop, listener, onStepProposed);
     requests =
         new RequestService(
             createOptions(port),
@@ -92,8 +109,18 @@ public final class ServingHost implements LocalReplica {
             new NettyTaskLoop(random.nextBoolean() ? coreLoop : threads.createEventLoop()),
             threads,
             threads::reportFailure);
-    MemberName name = LAYOUT.getMemberName(GROUP, process.getMember().seatIndex());
-    topology = new Topology(LAYOUT, name, process.getAddress(), _ -> Optional.empty());
+    mover = new SlotMover(requests, group, layout.getInitialSlots(group), links);
+    MemberName name = layout.getMemberName(group, process.getMember().seatIndex());
+    topology =
+        new Topology(
+            layout,
+            name,
+            process.getAddress(),
+            member ->
+                layout
+                    .findGroup(member)
+                    .filter(other -> !other.equals(group))
+                    .map(_ -> GroupLinks.OTHER_GROUP_ADDRESS));
     frontend =
         Frontend.createWithoutPort(
             settings.frontend(),
@@ -130,6 +157,19 @@ public final class ServingHost implements LocalReplica {
         settings.maxQueueDelay(), settings.maxLoopWorkBytes(), settings.tokenPolicy(), clock);
   }
 
+  public GroupId getGroup() {
+    return group;
+  }
+
+  public SlotMover getMover() {
+    return mover;
+  }
+
+  /** Returns the ownership that this process has applied. */
+  public SlotOwnership getOwnership() {
+    return ownership;
+  }
+
   public SimulatedChannel acceptConnection(SimulatedChannel.RemoteEnd client) {
     SimulatedChannel channel = new SimulatedChannel(client, settings.socketBufferBytes());
     channel.pipeline().addLast(threads.createFailureHandler());
@@ -146,8 +186,8 @@ public final class ServingHost implements LocalReplica {
   public void requestFormat(GroupFormat format) {
     GroupSettings groupSettings =
         new GroupSettings(
-            LAYOUT.getDimensions(),
-            LAYOUT.getInitialSlots(GROUP),
+            layout.getDimensions(),
+            layout.getInitialSlots(group),
             settings.tokenPolicy().window().toMillis());
     requests.requestGroupState(new GroupState(format, groupSettings));
   }
@@ -198,9 +238,9 @@ public final class ServingHost implements LocalReplica {
     if (core.getIdentity().volumeUse() == VolumeUse.OWN) {
       view =
           core.isClosed()
-              ? CoreView.createEmpty(GROUP)
+              ? CoreView.createEmpty(group)
               : new CoreView(
-                  GROUP,
+                  group,
                   core.getSession(),
                   core.getLeader(),
                   core.getStandby(),
@@ -227,6 +267,8 @@ public final class ServingHost implements LocalReplica {
 
   void startServing(CoreHost core, ServingSession session) {
     port.setCore(core);
+    updateOwnership(core);
+    links.publishClaims(group, topology.getOwnClaims());
     requests.startServing(session, useRows(core));
     updateView(core);
     sessionListeners.forEach(Runnable::run);
@@ -246,8 +288,27 @@ public final class ServingHost implements LocalReplica {
     threads.runOnThread(coreLoop, () -> topology.setOwnLeader(leader));
   }
 
-  void onApplied() {
+  void onApplied(CoreHost core) {
+    updateOwnership(core);
     requests.onApplied();
+  }
+
+  void updateOwnership(CoreHost core) {
+    if (core.getIdentity().volumeUse() != VolumeUse.OWN || !core.getStorage().hasOpenedStore()) {
+      return;
+    }
+    List<SlotClaim> previousClaims = topology.getOwnClaims();
+    ownership =
+        OwnershipRows.readOwnership(
+            core.getStorage().getRows().getLatestRows(), layout.getInitialSlots(group));
+    topology.setOwnership(ownership);
+    if (core.getSession() != null && !previousClaims.equals(topology.getOwnClaims())) {
+      links.publishClaims(group, topology.getOwnClaims());
+    }
+  }
+
+  void receiveView(GroupView otherView, long delay) {
+    process.schedule(delay, () -> topology.mergeView(otherView));
   }
 
   void drainConnections(long timeout) {
@@ -290,5 +351,10 @@ public final class ServingHost implements LocalReplica {
   @Override
   public String describeState() {
     return "is " + process;
+  }
+
+  @Override
+  public String toString() {
+    return process.toString();
   }
 }

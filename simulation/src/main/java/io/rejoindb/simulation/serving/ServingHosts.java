@@ -1,6 +1,8 @@
 package io.rejoindb.simulation.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -10,10 +12,13 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.SeededRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a process its {@link ServingHost} when it first serves or gets a connection. */
 public final class ServingHosts implements Observer {
@@ -25,28 +30,60 @@ public final class ServingHosts implements Observer {
   }
 
   private final Cluster cluster;
+  private final GroupId group;
+  private final GroupLinks links;
   private final ServingSettings settings;
   private final Listener listener;
   private final Map<ReplicaProcess, ServingHost> hosts = new LinkedHashMap<>();
+  private BiConsumer<ReplicaProcess, SlotOwnership> stepListener = (_, _) -> {};
 
-  public ServingHosts(Cluster cluster, ServingSettings settings, Listener listener) {
+  public ServingHosts(
+      Cluster cluster,
+      GroupId group,
+      GroupLinks links,
+      ServingSettings settings,
+      Listener listener) {
     this.cluster = cluster;
     this.settings = settings;
     this.listener = listener;
+    this.group = group;
+    this.links = links;
+    links.addGroup(group, this);
+  }
+
+  /** Draws one of the processes that believe that they serve, or returns null if none does. */
+  public @Nullable ServingHost drawLeader(SeededRandom random) {
+    List<CoreHost> leaders = cluster.listServingCores();
+    return leaders.isEmpty() ? null : getHost(random.drawElement(leaders).getProcess());
   }
 
   /** Returns the host of {@code process}, which must be a running data member. */
   public ServingHost getHost(ReplicaProcess process) {
     ServingHost host = hosts.get(process);
     if (host == null) {
-      host = new ServingHost(cluster, process, settings, listener, this::getHost);
+      host =
+          new ServingHost(
+              cluster,
+              group,
+              links,
+              process,
+              settings,
+              listener,
+              ownership -> stepListener.accept(process, ownership),
+              this::getHost);
       hosts.put(process, host);
       CoreHost core = process.getCore();
       if (core != null) {
         onLeaderChanged(core);
+        host.updateOwnership(core);
       }
     }
     return host;
+  }
+
+  /** Tells {@code newListener} when a process proposes a change of the ownership. */
+  public void setStepListener(BiConsumer<ReplicaProcess, SlotOwnership> newListener) {
+    stepListener = newListener;
   }
 
   public List<ServingHost> listHosts() {
@@ -76,7 +113,7 @@ public final class ServingHosts implements Observer {
 
   @Override
   public void onStoreChanged(CoreHost core, HistoryId history, LogIndex index, long digest) {
-    notifyHost(core, ServingHost::onApplied);
+    notifyHost(core, host -> host.onApplied(core));
   }
 
   @Override

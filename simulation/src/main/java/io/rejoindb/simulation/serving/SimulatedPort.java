@@ -3,6 +3,7 @@ package io.rejoindb.simulation.serving;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.port.EntryQuery;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   private final Cluster cluster;
   private final Executor coreLoop;
   private final ServingHosts.Listener listener;
+  private final Consumer<SlotOwnership> onStepProposed;
   private final List<ClientRequest> pendingRequests = new ArrayList<>();
   private final List<PendingQuery> pendingQueries = new ArrayList<>();
   private final List<ProposedEntry.Write> executedWrites = new ArrayList<>();
@@ -39,10 +42,17 @@ final class SimulatedPort implements ServingPort, AgreedClock {
 
   private @Nullable CoreHost core;
   private long clockMillis;
+  private SlotOwnership initialOwnership = SlotOwnership.createInitial(List.of());
+  private Supplier<SlotOwnership> currentOwnership = () -> initialOwnership;
 
   private record PendingQuery(CoreHost core, Consumer<EntryQueryResult> callback) {}
 
-  SimulatedPort(Cluster cluster, Executor coreLoop, ServingHosts.Listener listener) {
+  SimulatedPort(
+      Cluster cluster,
+      Executor coreLoop,
+      ServingHosts.Listener listener,
+      Consumer<SlotOwnership> onStepProposed) {
+    this.onStepProposed = onStepProposed;
     this.cluster = cluster;
     this.coreLoop = coreLoop;
     this.listener = listener;
@@ -84,7 +94,9 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   }
 
   @Override
-  public void onEntryStarted(long loggedClockMillis) {
+  public void onEntryStarted(long loggedClockMillis, Supplier<SlotOwnership> ownership) {
+    currentOwnership = ownership;
+    initialOwnership = ownership.get();
     clockMillis = loggedClockMillis;
     executedWrites.clear();
   }
@@ -92,7 +104,8 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   @Override
   public void onWriteExecuted(byte[][] firstCommand, Reply reply, boolean isSnapshotRead) {
     List<String> words = Stream.of(firstCommand).map(word -> new String(word, ISO_8859_1)).toList();
-    executedWrites.add(new ProposedEntry.Write(words, reply, isSnapshotRead));
+    executedWrites.add(
+        new ProposedEntry.Write(words, reply, isSnapshotRead, currentOwnership.get()));
     if (isSnapshotRead) {
       cluster.getEnvironment().counters().increment(ServingPath.FORK_ONLY_READ);
     }
@@ -111,7 +124,12 @@ final class SimulatedPort implements ServingPort, AgreedClock {
                 ? previousId
                 : WritePayloads.readLastExecutorWriteId(target.getStorage().getRows()),
             clockMillis,
-            List.copyOf(executedWrites)));
+            initialOwnership,
+            List.copyOf(executedWrites),
+            currentOwnership.get()));
+    if (currentOwnership.get().revision() != initialOwnership.revision()) {
+      onStepProposed.accept(currentOwnership.get());
+    }
     submitRequest(write, () -> write.proposeExecutorEntry(payload, callback));
   }
 

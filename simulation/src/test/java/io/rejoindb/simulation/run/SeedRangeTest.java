@@ -2,9 +2,11 @@ package io.rejoindb.simulation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.status.ReplicaEvent.Kind;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.simulation.client.ReplyKind;
+import io.rejoindb.simulation.control.MoveOperator;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.host.RarePath;
 import io.rejoindb.simulation.serving.ServingPath;
@@ -23,7 +25,7 @@ class SeedRangeTest {
   @BeforeAll
   static void runSeeds() {
     summary = new Summary();
-    new SeedRunner(Runtime.getRuntime().availableProcessors())
+    new SeedRunner(Runtime.getRuntime().availableProcessors(), RunProfile::ofSeed)
         .runSeeds(new SeedRange(0, SEED_COUNT), ChronoUnit.FOREVER.getDuration(), summary::add);
   }
 
@@ -45,6 +47,8 @@ class SeedRangeTest {
                 Kind.values(),
                 RarePath.values(),
                 ReplyKind.values(),
+                SlotMove.Step.values(),
+                MoveOperator.Action.values(),
                 ServingPath.values(),
                 Workers.Pool.values())
             .flatMap(Stream::of)

@@ -1,0 +1,119 @@
+package io.rejoindb.simulation.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.simulation.invariant.BeyondFaultBound;
+import io.rejoindb.simulation.kernel.Violation;
+import io.rejoindb.simulation.model.ModelState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each change of ownership, and carries the model's records and tokens to the new owner. */
+final class SlotsHaveOneOwner {
+  private record Freeze(UUID moveId, int number) {
+    Freeze(SlotMove move) {
+      this(move.id(), move.freezeNumber());
+    }
+  }
+
+  private final Map<GroupId, CommittedPath> newestPaths = new TreeMap<>();
+  private final Map<Freeze, ModelState> frozenStates = new HashMap<>();
+
+  /** The releases that no group has acquired yet. */
+  private final Map<String, Freeze> releasesByPartition = new HashMap<>();
+
+  private boolean hasForcedHistory;
+
+  void addPath(CommittedPath path) {
+    hasForcedHistory |= newestPaths.put(path.group, path) != null;
+  }
+
+  boolean hasForcedHistory() {
+    return hasForcedHistory;
+  }
+
+  /**
+   * Returns the state at the end of {@code path}, under the ownership and the clock of {@code
+   * step}.
+   */
+  ModelState enterStep(CommittedPath path, Step step) {
+    if (path.hasOtherGroups && !path.equals(newestPaths.get(path.group))) {
+      throw new BeyondFaultBound("two histories of group " + path.group + " commit at once");
+    }
+    Step parent = path.getLastStep();
+    ModelState state = parent.getState();
+    if (!step.ownership.equals(parent.ownership)) {
+      for (SlotMove move : step.ownership.moves()) {
+        if (move.step() == SlotMove.Step.FROZEN || move.step() == SlotMove.Step.RELEASED) {
+          frozenStates.putIfAbsent(new Freeze(move), state);
+        }
+      }
+      for (String partition : ModelState.PARTITIONS) {
+        checkOnlyOwner(path, step, partition);
+        state = transferPartition(path, step, state, partition);
+      }
+    }
+    ModelState liveState = state.expireKeys(step.clockMillis);
+    for (String partition : ModelState.PARTITIONS) {
+      if (!liveState.equals(state)
+          && !step.ownership.servesSlot(ModelState.computeSlot(partition))) {
+        liveState = liveState.replacePartition(partition, state);
+      }
+    }
+    return liveState;
+  }
+
+  private void checkOnlyOwner(CommittedPath path, Step step, String partition) {
+    for (CommittedPath other : newestPaths.values()) {
+      if (!other.group.equals(path.group)
+          && isOwner(path, step, partition)
+          && isOwner(other, other.getLastStep(), partition)) {
+        throw Violation.createFor(
+            this, "groups %s and %s own %s".formatted(path.group, other.group, partition));
+      }
+    }
+  }
+
+  /** A forced history owns nothing by the steps that it has inherited. */
+  private static boolean isOwner(CommittedPath path, Step step, String partition) {
+    return path.isOwnStep(step)
+        && !step.ownership.needsConfirmation()
+        && step.ownership.ownsSlot(ModelState.computeSlot(partition));
+  }
+
+  private ModelState transferPartition(
+      CommittedPath path, Step step, ModelState state, String partition) {
+    int slot = ModelState.computeSlot(partition);
+    SlotOwnership previous = path.getLastStep().ownership;
+    if (previous.ownsSlot(slot) == step.ownership.ownsSlot(slot)) {
+      return state;
+    }
+    if (previous.ownsSlot(slot)) {
+      releasesByPartition.put(partition, requireNonNull(findFreeze(step.ownership, slot)));
+      return state.replacePartition(partition, ModelState.EMPTY);
+    }
+    Freeze freeze = findFreeze(previous, slot);
+    Freeze release = releasesByPartition.remove(partition);
+    if (!hasForcedHistory && (release == null || !release.equals(freeze))) {
+      throw Violation.createFor(
+          this,
+          "group %s acquires %s at %s, but its committed release is %s"
+              .formatted(path.group, partition, freeze, release));
+    }
+    return state.replacePartition(partition, frozenStates.getOrDefault(freeze, ModelState.EMPTY));
+  }
+
+  private static @Nullable Freeze findFreeze(SlotOwnership ownership, int slot) {
+    return ownership.listMoves(SlotSet.ofRange(slot, slot)).stream()
+        .map(Freeze::new)
+        .findFirst()
+        .orElse(null);
+  }
+}
