@@ -2,9 +2,11 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.serving.WriterHandle;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ final class Exporter implements CopyStream.Listener {
 
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SURVEY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final MoveContext context;
   private final AtomicLong copiedBytes = new AtomicLong();
@@ -194,12 +197,46 @@ final class Exporter implements CopyStream.Listener {
       stream = new CopyStream(context, current, state.position(), this);
       resumeStream();
     } else if (reply == MoveReply.Status.ACQUIRED && current.step() == SlotMove.Step.RELEASED) {
-      context.updateMove(
-          current,
-          keyspace -> SlotTransfers.putMove(keyspace, current.withStep(SlotMove.Step.DROPPING)));
+      startDrop(current);
+    } else if (reply == MoveReply.Status.ABSENT && current.step() == SlotMove.Step.RELEASED) {
+      long attempt = attemptNumber;
+      new GroupSurvey(
+              context,
+              current.slots(),
+              List.of(),
+              reports -> {
+                if (attempt == attemptNumber) {
+                  dropIfOwnedElsewhere(reports);
+                }
+              })
+          .startRound();
     } else {
       onRejected(reply);
     }
+  }
+
+  /**
+   * The target has lost its import, so the rows stay for a claim unless other groups have adopted
+   * the slots.
+   */
+  private void dropIfOwnedElsewhere(List<MoveReply.Report> reports) {
+    SlotSet ownedElsewhere =
+        reports.stream()
+            .map(MoveReply.Report::ownership)
+            .filter(ownership -> !ownership.needsConfirmation())
+            .map(SlotOwnership::getOwnedSlots)
+            .reduce(SlotSet.EMPTY, SlotSet::union);
+    if (ownedElsewhere.containsAll(move.slots())) {
+      startDrop(move);
+    } else {
+      retryAfter(SURVEY_INTERVAL_NANOS);
+    }
+  }
+
+  private void startDrop(SlotMove released) {
+    context.updateMove(
+        released,
+        keyspace -> SlotTransfers.putMove(keyspace, released.withStep(SlotMove.Step.DROPPING)));
   }
 
   private void resumeStream() {

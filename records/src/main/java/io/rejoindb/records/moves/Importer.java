@@ -189,7 +189,7 @@ final class Importer {
           if (!isStopped
               && current != null
               && reply instanceof MoveReply.Report source
-              && isAborted(source.ownership())) {
+              && isAborted(source.ownership(), current)) {
             context.updateMove(current, keyspace -> discardImport(keyspace, move.id()));
           }
           scheduleCheck();
@@ -197,14 +197,16 @@ final class Importer {
   }
 
   /**
-   * If the source has given the slots to this group, a recovery has undone their acquisition. These
-   * rows are then the only copy.
+   * If the source has given the slots to this group, a recovery has undone their acquisition.
+   * Complete rows are then the only copy.
    */
-  private boolean isAborted(SlotOwnership source) {
+  private boolean isAborted(SlotOwnership source, SlotMove current) {
     return source.findMove(move.id()) == null
-        && !source
-            .selectSlots(assignment ->
-                context.group.equals(assignment.recipient()) && assignment.epoch() == move.epoch())
-            .intersects(move.slots());
+        && (current.step() != SlotMove.Step.READY
+            || !source
+                .selectSlots(assignment ->
+                    context.group.equals(assignment.recipient())
+                        && assignment.epoch() == move.epoch())
+                .intersects(move.slots()));
   }
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.records.moves;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -74,7 +76,19 @@ final class OwnershipConfirmer {
     SlotOwnership own = context.getCommittedOwnership();
     SlotSet slots =
         own.moves().stream().map(SlotMove::slots).reduce(own.getOwnedSlots(), SlotSet::union);
-    survey = new GroupSurvey(context, slots, lostGroups, this::countYieldedKeys);
+    survey =
+        new GroupSurvey(
+            context,
+            slots,
+            lostGroups,
+            reports -> {
+              // A claim in progress may fail, and is no evidence until it has ended.
+              if (reports.stream().anyMatch(report -> report.claimedSlots().intersects(slots))) {
+                requireNonNull(survey).startRound();
+              } else {
+                countYieldedKeys(reports);
+              }
+            });
     survey.startRound();
   }
 
@@ -151,7 +165,7 @@ final class OwnershipConfirmer {
     return other.getHighestEpoch(move.slots()) > move.epoch()
         || (!report.group().equals(move.peer())
             && !other.needsConfirmation()
-            && other.getOwnedSlots().union(report.claimedSlots()).intersects(move.slots()));
+            && other.getOwnedSlots().intersects(move.slots()));
   }
 
   /** Returns the slots of {@code own} to which another group has the stronger claim. */
@@ -209,11 +223,5 @@ final class OwnershipConfirmer {
                 visitor.accept(range, new Claim(report.group(), move.epoch(), Evidence.READY)));
       }
     }
-    report
-        .claimedSlots()
-        .ranges()
-        .forEach(range ->
-            visitor.accept(
-                range, new Claim(report.group(), SlotAdopter.EPOCH_INCREMENT, Evidence.READY)));
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotAdopter {
   /** Adopted slots get an epoch above those that a lost group may have spread as hints. */
-  static final long EPOCH_INCREMENT = 1L << 32;
+  private static final long EPOCH_INCREMENT = 1L << 32;
 
   private final MoveContext context;
   private final SlotSet slots;

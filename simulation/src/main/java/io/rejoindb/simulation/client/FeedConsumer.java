@@ -4,37 +4,39 @@ import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.Unpooled;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.records.feed.FeedCursor;
-import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
-import io.rejoindb.resp.feed.CommittedTransaction;
 import io.rejoindb.resp.feed.RecordMirror;
-import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.kernel.Violation;
+import io.rejoindb.simulation.model.ModelState;
+import io.rejoindb.simulation.serving.GroupLinks;
 import io.rejoindb.simulation.serving.ServingHost;
-import io.rejoindb.simulation.serving.ServingHosts;
 import io.rejoindb.simulation.serving.ServingPath;
 import io.rejoindb.simulation.serving.SimulatedChannel;
 import java.util.HashMap;
@@ -43,6 +45,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,39 +54,38 @@ import org.jspecify.annotations.Nullable;
  * at.
  */
 final class FeedConsumer implements Observer {
-  private static final String INVARIANT = "FeedReproducesTheStore";
+  static final String INVARIANT = "FeedReproducesTheStore";
   private static final long REPLY_TIMEOUT = 2 * SECOND;
   private static final long CATCH_UP_TIMEOUT = 60 * SECOND;
 
-  private final Cluster cluster;
-  private final ServingHosts hosts;
+  /** A key of each slot. */
+  private static final List<String> KEYS = createKeys();
+
+  private final Environment environment;
+  private final GroupLinks links;
   private final EventLoop loop;
   private final SeededRandom random;
   private final Map<HistoryId, NavigableMap<LogIndex, RowReader>> storeStates = new HashMap<>();
 
-  private RecordMirror mirror = new RecordMirror();
-  private @Nullable ChangeBatch lastBatch;
+  private FeedStreams streams;
   private @Nullable FeedConnection connection;
   private long comparisonCount;
   private boolean isStopped;
 
-  FeedConsumer(Cluster cluster, ServingHosts hosts, SeededRandom random) {
-    this.cluster = cluster;
-    this.hosts = hosts;
+  FeedConsumer(Environment environment, GroupLinks links, SeededRandom random) {
+    this.environment = environment;
+    this.links = links;
     this.random = random;
-    loop = cluster.getEnvironment().loop();
+    loop = environment.loop();
+    streams = createStreams();
     scheduleRequest();
   }
 
   /** Requires that the consumer reaches a current state of the store. */
   void requireCatchUp() {
-    long expectedCount = comparisonCount + 2;
+    long expectedCount = comparisonCount + 2L * links.listGroups().size();
     if (!loop.runUntil(
-        () ->
-            comparisonCount >= expectedCount
-                && lastBatch != null
-                && lastBatch.state() == ChangeBatch.State.CURRENT,
-        CATCH_UP_TIMEOUT)) {
+        () -> comparisonCount >= expectedCount && streams.isCurrent(), CATCH_UP_TIMEOUT)) {
       throw new Violation(INVARIANT, "the consumer does not catch up after the load has ended");
     }
   }
@@ -99,54 +101,89 @@ final class FeedConsumer implements Observer {
   public void onStoreChanged(CoreHost core, HistoryId history, LogIndex index, long digest) {
     var states = storeStates.computeIfAbsent(history, _ -> new TreeMap<>());
     if (states.isEmpty() || index.isAfter(states.lastKey())) {
-      states.put(index, core.getStorage().getRows().getLatestRows());
+      RowReader rows = core.getStorage().getRows().getLatestRows();
+      // The start is consistent only if no slot changes its owner meanwhile.
+      if (streams.isStarting()
+          && !states.isEmpty()
+          && !readAssignments(rows).equals(readAssignments(states.lastEntry().getValue()))) {
+        streams = createStreams();
+      }
+      states.put(index, rows);
     }
   }
 
+  private static List<SlotAssignment> readAssignments(RowReader rows) {
+    return OwnershipRows.readOwnership(rows, List.of()).assignments();
+  }
+
+  private FeedStreams createStreams() {
+    return new FeedStreams(links.listGroups(), environment.counters());
+  }
+
+  private static List<String> createKeys() {
+    Map<Integer, String> keysBySlot = new TreeMap<>();
+    for (int number = 0; keysBySlot.size() < HashSlots.SLOT_COUNT; number++) {
+      keysBySlot.putIfAbsent(ModelState.computeSlot("k" + number), "k" + number);
+    }
+    return List.copyOf(keysBySlot.values());
+  }
+
   private void scheduleRequest() {
-    loop.schedule(random.drawLogUniform(100 * MICROSECOND, 200 * MILLISECOND), this::sendRequest);
+    loop.schedule(
+        random.drawLogUniform(100 * MICROSECOND, 200 * MILLISECOND) / links.listGroups().size(),
+        this::sendRequest);
   }
 
   private void sendRequest() {
     if (isStopped) {
       return;
     }
-    if (connection == null) {
-      List<CoreHost> leaders = cluster.listServingCores();
-      if (leaders.isEmpty()) {
-        scheduleRequest();
-        return;
-      }
-      connection = new FeedConnection(hosts.getHost(random.drawElement(leaders).getProcess()));
+    if (random.drawChance(0.03 / links.listGroups().size())
+        || !(streams.isStarting() || streams.hasAllSlots())) {
+      streams = createStreams();
     }
-    lastBatch = random.drawChance(0.03) ? null : lastBatch;
+    FeedStreams current = streams;
+    FeedStreams.Query query = random.drawElement(current.listQueries());
+    if (connection != null && !connection.host.getGroup().equals(query.group())) {
+      connection.close();
+    }
+    ServingHost host =
+        connection != null ? connection.host : links.getHosts(query.group()).drawLeader(random);
+    if (host == null) {
+      scheduleRequest();
+      return;
+    }
+    int slot = host.getOwnership().getOwnedSlots().toBits().nextSetBit(0);
+    if (slot < 0 && current.isStarting()) {
+      current.skipGroup();
+      scheduleRequest();
+      return;
+    }
+    connection = connection != null ? connection : new FeedConnection(host);
     connection.sendCommand(
-        "RJ.CHANGES k "
-            + (lastBatch == null ? "NOW COPY 0" : lastBatch.cursor())
-            + (random.nextBoolean() ? " BLOCK 300" : ""));
+        "RJ.CHANGES %s %s%s"
+            .formatted(
+                KEYS.get(Math.max(0, slot)),
+                query.arguments(),
+                random.nextBoolean()
+                    ? " BLOCK " + (links.listGroups().size() == 1 ? 300 : 20)
+                    : ""),
+        batch -> {
+          if (query.handler().test(batch)) {
+            compareWithStore(current.mirror, batch);
+          }
+        });
   }
 
-  private void handleBatch(ChangeBatch batch) {
-    mirror = lastBatch == null ? new RecordMirror() : mirror;
-    long previousIndex = lastBatch == null ? 0 : parseCursor(lastBatch).position().index().value();
-    for (CommittedTransaction transaction : batch.transactions()) {
-      if (!transaction.isCopy() && transaction.index() <= previousIndex) {
-        throw new Violation(INVARIANT, "entry " + transaction.index() + " is delivered twice");
-      }
-      try {
-        mirror.applyChanges(transaction.changes());
-      } catch (IllegalStateException missingBase) {
-        throw new Violation(INVARIANT, missingBase.toString());
-      }
-    }
-    lastBatch = batch;
-    FeedCursor.Stream cursor = parseCursor(batch);
+  private void compareWithStore(RecordMirror mirror, ChangeBatch batch) {
+    FeedCursor.Stream cursor = FeedStreams.parseCursor(batch);
     var states = storeStates.getOrDefault(cursor.historyId(), new TreeMap<>());
     RowReader rows = states.get(cursor.position().index());
     if (rows != null && batch.state() != ChangeBatch.State.COPYING) {
       states.headMap(cursor.position().index()).clear();
       comparisonCount++;
-      if (!mirror.getRecords().equals(readRecords(rows))) {
+      if (!selectRecords(mirror.getRecords(), cursor.slots())
+          .equals(readRecords(rows, cursor.slots()))) {
         throw new Violation(INVARIANT, "the mirror differs from the store at " + cursor.position());
       }
     }
@@ -157,10 +194,11 @@ final class FeedConsumer implements Observer {
     boolean isCursorRefused =
         error.message().contains("logical changes need")
             || error.code().equals("CURSOREXPIRED")
-            || (error.message().contains("forced recovery") && storeStates.size() > 1);
+            || (error.message().contains("forced recovery")
+                && storeStates.size() > links.listGroups().size());
     if (isCursorRefused) {
-      cluster.getEnvironment().counters().increment(ServingPath.FEED_CURSOR_REFUSED);
-      lastBatch = null;
+      environment.counters().increment(ServingPath.FEED_CURSOR_REFUSED);
+      streams = createStreams();
     } else if (!Set.of("MOVED", "NOTAPPLIED").contains(error.code())
         && !error.message().contains("finalize-upgrade")) {
       throw new Violation(INVARIANT, "the consumer gets " + error.message());
@@ -171,21 +209,27 @@ final class FeedConsumer implements Observer {
   public void onMessageReceived(CoreHost core, Peer sender, Envelope envelope) {
     if (envelope.message() instanceof Message.LogResponse response
         && !response.entries().isEmpty()) {
-      cluster.getEnvironment().counters().increment(ServingPath.FEED_READ_FROM_PEER);
+      environment.counters().increment(ServingPath.FEED_READ_FROM_PEER);
     }
   }
 
-  private static FeedCursor.Stream parseCursor(ChangeBatch batch) {
-    return (FeedCursor.Stream)
-        requireNonNull(FeedCursorCodec.parseCursor(batch.cursor().getBytes(ISO_8859_1)));
+  private static Map<String, RecordMirror.MirroredRecord> selectRecords(
+      Map<String, RecordMirror.MirroredRecord> records, SlotSet slots) {
+    var selected = new HashMap<>(records);
+    selected.keySet().removeIf(key -> !slots.contains(ModelState.computeSlot(key)));
+    return selected;
   }
 
-  private static Map<String, RecordMirror.MirroredRecord> readRecords(RowReader rows) {
+  private static Map<String, RecordMirror.MirroredRecord> readRecords(
+      RowReader rows, SlotSet slots) {
     Map<String, RecordMirror.MirroredRecord> records = new HashMap<>();
     KeyspaceReader keyspace = new KeyspaceReader(rows, new ReadTime(() -> null));
     try (RecordCursor cursor =
         keyspace.openCursor(RowFamily.RECORD.getRange(), ScanOrder.ASCENDING)) {
       for (StoredRecord header; (header = cursor.readNextStoredHeader()) != null; ) {
+        if (!slots.contains(HashSlots.computeSlot(header.getKey()))) {
+          continue;
+        }
         StoredRecord record = cursor.readBody(header);
         Map<String, String> fields = new HashMap<>();
         keyspace
@@ -209,17 +253,21 @@ final class FeedConsumer implements Observer {
 
   /** Carries one request at a time, and schedules the next when that has ended. */
   private final class FeedConnection implements SimulatedChannel.RemoteEnd {
+    final ServingHost host;
     private final SimulatedChannel channel;
     private final ReplyDecoder decoder = new ReplyDecoder();
+    private Consumer<ChangeBatch> batchHandler = _ -> {};
     private int requestCount;
     private int replyCount;
 
     FeedConnection(ServingHost host) {
+      this.host = host;
       channel = host.acceptConnection(this);
     }
 
-    void sendCommand(String command) {
-      cluster.getEnvironment().trace().recordMessage("feed", () -> command);
+    void sendCommand(String command, Consumer<ChangeBatch> handler) {
+      batchHandler = handler;
+      environment.trace().recordMessage("feed", () -> command);
       channel.addReceivedBytes(Unpooled.wrappedBuffer((command + "\r\n").getBytes(ISO_8859_1)));
       int number = ++requestCount;
       loop.schedule(
@@ -261,11 +309,11 @@ final class FeedConsumer implements Observer {
       replyCount++;
       scheduleRequest();
       if (reply instanceof Reply.SimpleError error) {
-        cluster.getEnvironment().trace().recordMessage("feed", error::message);
+        environment.trace().recordMessage("feed", error::message);
         handleError(error);
         close();
       } else {
-        handleBatch(ChangeBatchCodec.decodeBatch(reply));
+        batchHandler.accept(ChangeBatchCodec.decodeBatch(reply));
       }
     }
   }

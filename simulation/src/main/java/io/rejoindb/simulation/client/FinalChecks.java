@@ -98,6 +98,7 @@ final class FinalChecks {
         leader ->
             tryReadAndDeleteRecords(leader)
                 && RECORD_FAMILIES.stream().allMatch(family -> countRows(leader, family) == 0)
+                && !hasRowOfMove(leader)
                 && new KeyspaceReader(
                             leader.getStorage().getRows().getLatestRows(), new ReadTime(() -> null))
                         .getKeyCount()
@@ -108,6 +109,7 @@ final class FinalChecks {
     waitUntilLeaderPasses(
         "ResourcesAreReleased",
         _ -> hosts.listHosts().stream().allMatch(ServingHost::hasReleasedResources));
+    hosts.listHosts().forEach(ServingHost::recordTotals);
   }
 
   /** Returns true if no record was left. */
@@ -138,6 +140,14 @@ final class FinalChecks {
       }
       loop.runFor(POLL_INTERVAL);
     }
+  }
+
+  /** Only such a metadata row has an id in its key. */
+  private static boolean hasRowOfMove(CoreHost core) {
+    return core.getStorage().getRows().getRows().keySet().stream()
+        .anyMatch(key ->
+            key.bytes()[0] == RowFamily.METADATA.getPrefix()
+                && key.bytes().length > 2 * Long.BYTES);
   }
 
   private static int countRows(CoreHost core, RowFamily family) {

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Clients that send bursts of pipelines to every session from its start to just after its end, so
@@ -33,7 +32,7 @@ public final class Workload implements Observer {
   private static final int MAX_PENDING_OPERATION_COUNT = 60;
   private static final long REDUCED_BURST_INTERVAL = 100 * MILLISECOND;
 
-  private final Cluster cluster;
+  final Cluster cluster;
   private final EventLoop loop;
   private final SeededRandom random;
   private final ClusterLoad load;
@@ -43,13 +42,13 @@ public final class Workload implements Observer {
   private final OperationGenerator generator;
   private final Map<ReplicaProcess, List<ClientConnection>> connectionsByProcess =
       new LinkedHashMap<>();
-  private @Nullable FeedConsumer feedConsumer;
+
   private GroupFormat format;
   private int connectionCount;
 
   private boolean isStopped;
 
-  private Workload(Cluster cluster, GroupId group, ClusterLoad load) {
+  Workload(Cluster cluster, GroupId group, ClusterLoad load) {
     this.cluster = cluster;
     this.load = load;
     plan = load.plan;
@@ -61,19 +60,10 @@ public final class Workload implements Observer {
     format = plan.initialFormat();
   }
 
-  /** Gives the processes of {@code cluster} their request paths, and clients. */
-  public static Workload attach(Cluster cluster, GroupId group, ClusterLoad load) {
-    Workload workload = new Workload(cluster, group, load);
-    cluster.addObserver(workload.checker);
-    cluster.addObserver(workload.hosts);
-    cluster.addObserver(workload);
-    cluster.getEnvironment().counters().increment(load.plan.valueSize());
-    return workload;
-  }
-
-  public void addFeedConsumer() {
-    feedConsumer = new FeedConsumer(cluster, hosts, random.fork());
-    cluster.addObserver(feedConsumer);
+  void attachObservers() {
+    cluster.addObserver(checker);
+    cluster.addObserver(hosts);
+    cluster.addObserver(this);
   }
 
   /** Sends a few pipelines to {@code process} within the next milliseconds. */
@@ -84,20 +74,17 @@ public final class Workload implements Observer {
     }
   }
 
-  /** Ends the load on a group that has converged, and checks what it has left behind. */
-  public void finishRun() {
+  /** Ends the load, and returns the checks of what it has left behind. */
+  FinalChecks endLoad() {
     isStopped = true;
     FinalChecks checks = new FinalChecks(cluster, hosts, checker, this::openConnection);
     checks.requireReplies(listConnections());
     checks.requireFinishedUpgrade();
-    if (feedConsumer != null) {
-      feedConsumer.requireCatchUp();
-      feedConsumer.stop();
-    }
-    checks.requireConsistentStore();
+    return checks;
+  }
+
+  void closeConnections() {
     listConnections().forEach(ClientConnection::close);
-    checks.requireReleasedResources();
-    hosts.listHosts().forEach(ServingHost::recordTotals);
   }
 
   @Override

@@ -51,7 +51,7 @@ final class SlotsHaveOneOwner {
     ModelState state = parent.getState();
     if (!step.ownership.equals(parent.ownership)) {
       for (SlotMove move : step.ownership.moves()) {
-        if (move.step() == SlotMove.Step.FROZEN || move.step() == SlotMove.Step.RELEASED) {
+        if (move.step() == SlotMove.Step.FROZEN) {
           frozenStates.putIfAbsent(new Freeze(move), state);
         }
       }
@@ -96,7 +96,9 @@ final class SlotsHaveOneOwner {
       return state;
     }
     if (previous.ownsSlot(slot)) {
-      releasesByPartition.put(partition, requireNonNull(findFreeze(step.ownership, slot)));
+      Freeze release = requireNonNull(findFreeze(step.ownership, slot));
+      releasesByPartition.put(partition, release);
+      frozenStates.put(release, path.getLastStep().getState());
       return state.replacePartition(partition, ModelState.EMPTY);
     }
     Freeze freeze = findFreeze(previous, slot);

@@ -29,6 +29,7 @@ final class StepEvaluator {
   private final IdentityHashMap<ModelState.TokenUse, Step> firstUses = new IdentityHashMap<>();
 
   private long clockToleranceMillis = 1;
+  private long maxGroupLagMillis;
 
   StepEvaluator(Duration tokenWindow, SlotsHaveOneOwner owners) {
     this.owners = owners;
@@ -37,6 +38,8 @@ final class StepEvaluator {
 
   /** Allows for the errors of a leader's clock that it had no means to notice. */
   void tolerateClockError(ProcessClocks clocks) {
+    maxGroupLagMillis =
+        Math.max(maxGroupLagMillis, Math.ceilDiv(clocks.getGroupLag(), MILLISECOND));
     clockToleranceMillis =
         Math.max(
             clockToleranceMillis, Math.ceilDiv(clocks.getUndetectableError(), MILLISECOND) + 1);
@@ -99,7 +102,10 @@ final class StepEvaluator {
 
   private ModelExecution createModel(ModelState state, Step step, Operation operation) {
     long minTimeMillis =
-        operation.pipeline.sendTimeMillis() - clockToleranceMillis - OWN_CLOCK_TOLERANCE_MILLIS;
+        operation.pipeline.sendTimeMillis()
+            - clockToleranceMillis
+            - OWN_CLOCK_TOLERANCE_MILLIS
+            - maxGroupLagMillis;
     return new ModelExecution(
         state, step.clockMillis, minTimeMillis, !step.ownership.moves().isEmpty());
   }

@@ -14,6 +14,7 @@ public final class ProcessClocks {
   private final long stallThreshold;
   private long monotonicOffset;
   private long wallSkew;
+  private long groupLag;
   private long undetectableError;
 
   ProcessClocks(EventLoop loop, long monotonicOffset, long stallThreshold) {
@@ -27,8 +28,18 @@ public final class ProcessClocks {
     return (START_UNIX_TIME + loop.getTime()) / MILLISECOND;
   }
 
+  /** Returns the time that counts as correct in the process's group. */
   public long getCorrectUnixTime() {
-    return START_UNIX_TIME + loop.getTime();
+    return START_UNIX_TIME + loop.getTime() - groupLag;
+  }
+
+  /** Sets by how much all clocks of the process's group are behind. */
+  public void setGroupLag(long lag) {
+    groupLag = lag;
+  }
+
+  public long getGroupLag() {
+    return groupLag;
   }
 
   /** Steps the wall clock so that it is {@code skew} ahead of the correct time. */

@@ -16,6 +16,7 @@ import io.rejoindb.simulation.fault.EntryLoss;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.fault.WallClockFaults;
+import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -74,6 +75,9 @@ final class MoveRun {
 
   Verdict execute() {
     links.listGroups().forEach(this::startGroup);
+    if (!losesEntries && random.nextBoolean()) {
+      load.addFeedConsumer();
+    }
     participants.forEach(
         each -> new Convergence(each.group).requireConvergence(SeededRun.CONVERGENCE_TIMEOUT));
     injectFaults();
@@ -85,7 +89,7 @@ final class MoveRun {
     environment.loop().runFor(SETTLING_TIME);
     boolean wasForced = load.getHistory().hasForcedHistory();
     operator.requireEndOfMoves(wasForced);
-    participants.forEach(each -> each.workload.finishRun());
+    load.finishRun();
     return wasForced ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
   }
 
@@ -104,11 +108,21 @@ final class MoveRun {
         new Participant(
             id,
             group,
-            Workload.attach(group.cluster(), id, load),
+            load.addGroup(id, group.cluster()),
             new FaultInjector(group, mix, init),
             new EntryLoss(group));
     participants.add(participant);
     group.cluster().addObserver(new WallClockFaults(groupEnvironment, shape.dataMemberCount()));
+    long clockLag = random.nextBoolean() ? 0 : random.nextLong(SECOND / 2);
+    group
+        .cluster()
+        .addObserver(
+            new Observer() {
+              @Override
+              public void onProcessStarted(ReplicaProcess process) {
+                process.getClocks().setGroupLag(clockLag);
+              }
+            });
     links
         .getHosts(id)
         .setStepListener((process, ownership) -> aimAtStep(participant, process, ownership));

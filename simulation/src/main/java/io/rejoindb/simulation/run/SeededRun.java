@@ -5,7 +5,6 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.simulation.client.ClusterLoad;
-import io.rejoindb.simulation.client.Workload;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
@@ -79,11 +78,10 @@ public final class SeededRun {
   private Verdict execute(boolean hasFeedConsumer) {
     environment.trace().recordDecision("plan", plan::toString);
     GroupLinks links = new GroupLinks(environment, createLayout(1), GroupLinks.Settings.RELIABLE);
-    Workload workload =
-        Workload.attach(
-            group.cluster(), new GroupId(0), new ClusterLoad(environment, plan.workload(), links));
+    ClusterLoad load = new ClusterLoad(environment, plan.workload(), links);
+    load.addGroup(new GroupId(0), group.cluster());
     if (hasFeedConsumer) {
-      workload.addFeedConsumer();
+      load.addFeedConsumer();
     }
     group.cluster().addObserver(new WallClockFaults(environment, plan.shape().dataMemberCount()));
     group.scheduler().startAll();
@@ -100,7 +98,7 @@ public final class SeededRun {
       group.checkers().provenReplicas().checkAdmissions();
     }
     if (verdict != Verdict.ALL_LOGS_LOST) {
-      workload.finishRun();
+      load.finishRun();
     }
     return verdict;
   }
