@@ -9,9 +9,15 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.LoadReports;
 import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,6 +109,43 @@ class GrowthTest {
     Conditions.waitUntil("the exit of group 0", () -> cluster.getProcess().children().count() == 4);
     assertRefused("move-slots --slots 5 --to 0", "group 0 was removed");
     runCommand("status --check");
+  }
+
+  @Test
+  void aMoveOutlivesItsCommandAndCanBeAbortedOrResumed() throws Exception {
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 2, 3, 0), 2, Clusters.STABLE_LEADER));
+    configFile = cluster.getConfig().getFile();
+    RejoinClient client = clusters.connect(cluster);
+    client.execute(Commands.increment("a", 1));
+    for (int index = 0; index < 160; index++) {
+      client.execute(Commands.set("{a}" + index, "x".repeat(100_000)));
+    }
+    limitTargetBandwidth(cluster, 200_000);
+
+    interruptRebalance(cluster);
+    assertThat(runCommand("status --group 1"))
+        .contains("Move of slots 8192-16383 with group 0: exporting");
+    assertThat(runCommand("rebalance --abort")).contains("Aborted 1 move");
+    assertThat(client.execute(Commands.increment("a", 1))).isEqualTo(2);
+    limitTargetBandwidth(cluster, 1 << 30);
+
+    runCommand("rebalance --sample-time 100ms --empty-group 1");
+    assertThat(cluster.getAdmin().getGroupStatus(new GroupId(1)).slots()).isEqualTo("none");
+    assertThat(client.execute(Commands.increment("a", 1))).isEqualTo(3);
+  }
+
+  private void interruptRebalance(LocalCluster cluster) throws Exception {
+    try (Cli _ = Cli.start(createArguments("rebalance --sample-time 100ms --empty-group 1"))) {
+      cluster.waitUntil(new GroupId(1), status -> !status.moves().isEmpty());
+    }
+  }
+
+  private static void limitTargetBandwidth(LocalCluster cluster, long bytesPerSecond) {
+    for (MemberName name : cluster.getLayout().getMembers(new GroupId(0))) {
+      cluster.getLinks().setBandwidth(cluster.getProcess(name).getAddress(), bytesPerSecond);
+    }
   }
 
   private void verifyRefusals() throws Exception {

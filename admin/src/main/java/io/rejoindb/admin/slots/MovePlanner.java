@@ -3,6 +3,9 @@ package io.rejoindb.admin.slots;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -16,6 +19,8 @@ import java.util.function.Supplier;
 
 /** Measures a cluster, and returns a validated plan. It changes nothing. */
 public final class MovePlanner {
+  /** Imported rows pass through the log and through compactions. */
+  private static final int SPACE_FACTOR = 2;
 
   private final AdminClient client;
   private final Supplier<Poller> pollerFactory;
@@ -48,7 +53,7 @@ public final class MovePlanner {
     ownedSlots.keySet().stream()
         .filter(source -> !source.equals(target))
         .forEach(source -> moves.addAll(planFromSource(survey, source, target, slots)));
-
+    checkSpace(survey, moves);
     return MovePlan.create(moves, ownedSlots, measurements);
   }
 
@@ -119,7 +124,7 @@ public final class MovePlanner {
             pollerFactory.get());
     Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
     List<PlannedMove> moves = RebalancePlanner.planMoves(ownedSlots, measurements, goal);
-
+    checkSpace(survey, moves);
     return MovePlan.create(moves, ownedSlots, measurements);
   }
 
@@ -129,5 +134,30 @@ public final class MovePlanner {
         .getGroups()
         .forEach(group -> ownedSlots.put(group, survey.getOwnership(group).getOwnedSlots()));
     return ownedSlots;
+  }
+
+  private static void checkSpace(OwnershipSurvey survey, List<PlannedMove> moves) {
+    Map<GroupId, Long> neededBytes = new TreeMap<>();
+    moves.stream()
+        .filter(move ->
+            survey.getOwnership(move.target()).listMoves(move.slots()).stream()
+                .noneMatch(SlotMove::isImport))
+        .forEach(
+            move -> neededBytes.merge(move.target(), SPACE_FACTOR * move.sizeBytes(), Long::sum));
+    neededBytes.forEach((target, byteCount) -> {
+      for (Observation replica : survey.getReplicas(target)) {
+        long freeBytes =
+            Optional.ofNullable(replica.status())
+                .map(ProcessStatus::usage)
+                .map(ResourceUsage::disk)
+                .map(ResourceUsage.Disk::freeBytes)
+                .orElse(Long.MAX_VALUE);
+        if (freeBytes < byteCount) {
+          throw new AdminException(
+              "group %s needs %d free bytes on each volume, but %s has %d; nothing was moved"
+                  .formatted(target, byteCount, replica.name(), freeBytes));
+        }
+      }
+    });
   }
 }

@@ -9,6 +9,7 @@ import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,7 +27,11 @@ import java.util.function.Consumer;
  * process may end at any time.
  */
 public final class MoveRunner {
+  /** A refusal during an election passes. One that lasts, as for lack of space, is an error. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofMinutes(1);
+
   private final AdminClient client;
+  private final Map<PlannedMove, Long> firstRefusalNanos = new HashMap<>();
   private final int maxRunningCount;
   private final Consumer<String> progress;
   private final List<PlannedMove> unfinishedMoves = new ArrayList<>();
@@ -117,7 +122,9 @@ public final class MoveRunner {
     if (!source.getOwnedSlots().containsAll(move.slots())) {
       throw new AdminException("another command has overtaken the move of " + move);
     }
-    return Optional.of(startMove(survey, move));
+    // The target may still be deleting its rows of an earlier move.
+    boolean isTargetBusy = !survey.getOwnership(move.target()).listMoves(move.slots()).isEmpty();
+    return Optional.of(isTargetBusy ? "waiting for the target" : startMove(survey, move));
   }
 
   private String startMove(OwnershipSurvey survey, PlannedMove move) {
@@ -130,6 +137,10 @@ public final class MoveRunner {
             move.source(),
             new AdminAction.MoveSlots(move.slots(), move.target()));
     if (!result.accepted()) {
+      long sinceNanos = firstRefusalNanos.computeIfAbsent(move, _ -> System.nanoTime());
+      if (System.nanoTime() - sinceNanos > REFUSAL_TIMEOUT.toNanos()) {
+        throw new AdminException("the move of " + move + " is refused: " + result.detail());
+      }
       return "not started (" + result.detail() + ")";
     }
     moveIds.put(move, UUID.fromString(result.detail()));

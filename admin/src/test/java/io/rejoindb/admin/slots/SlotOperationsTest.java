@@ -1,0 +1,154 @@
+package io.rejoindb.admin.slots;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves of slots 0-9 from group 0, of three groups with scripted leaders. */
+class SlotOperationsTest {
+  private static final GroupId SOURCE = new GroupId(0);
+  private static final GroupId TARGET = new GroupId(1);
+  private static final SlotSet SLOTS = SlotSet.ofRange(0, 9);
+  private static final SlotMove RUNNING_MOVE =
+      new SlotMove(
+          new UUID(1, 1),
+          SLOTS,
+          TARGET,
+          new HistoryId(new UUID(2, 2)),
+          1,
+          SlotMove.Step.EXPORTING,
+          0);
+
+  private FakeCluster cluster;
+  private FakeProcess source;
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) throws IOException {
+    cluster = FakeCluster.createHealthy(directory, 3);
+    ClusterLayout layout = cluster.config.getLayout();
+    for (GroupId group : layout.getGroups()) {
+      for (FakeProcess process : cluster.getProcesses(group)) {
+        process.configuration =
+            new ProcessConfiguration(
+                GroupFormat.LATEST, layout.getDimensions(), 1, GroupFormat.LATEST, null);
+        process.slots =
+            new SlotsReport(
+                group, true, SlotOwnership.createInitial(layout.getInitialSlots(group)), List.of());
+      }
+    }
+    source = cluster.getProcess("orders-0-0");
+  }
+
+  @Test
+  void refusesATargetWithOneMemberWithoutSpace() {
+    cluster.slotUsage =
+        new SlotUsageReport(3, List.of(new SlotUsageReport.SlotUsage(5, 0, 0, 0, 1, 1000)));
+    cluster.getProcess("orders-1-3").usage =
+        new ResourceUsage(new ResourceUsage.Disk(0, 0, 1999, 9999), null, null, null);
+
+    assertThatThrownBy(() -> planMove(SLOTS, TARGET))
+        .hasMessageContainingAll("needs 2000 free bytes", "orders-1-3 has 1999");
+  }
+
+  @Test
+  void refusesToMoveOrGrowWhileAnyGroupRunsTheEarlierRelease() {
+    cluster.getProcess("orders-2-0").configuration = null;
+
+    assertThatThrownBy(() -> planMove(SLOTS, TARGET)).hasMessageContaining("finalize-upgrade");
+    assertThatThrownBy(
+            () -> GroupAdder.extendConfig(cluster.client, 4, null, _ -> Map.of(), createPoller()))
+        .hasMessageContaining("finalize-upgrade");
+    assertThat(cluster.config.getGroupChangesFile()).doesNotExist();
+  }
+
+  @Test
+  void refusesAMoveThatOverlapsARunningOne() {
+    setSourceOwnership(source.slots.ownership().withMove(RUNNING_MOVE));
+
+    assertThatThrownBy(() -> planMove(SLOTS, new GroupId(2)))
+        .hasMessageContaining("slots 0-9 are being moved");
+    assertThatThrownBy(() -> planMove(SlotSet.ofRange(9, 20), TARGET))
+        .hasMessageContaining("slots 0-9 are being moved");
+  }
+
+  @Test
+  void resumesARunningMoveWithoutStartingAnother() {
+    setSourceOwnership(source.slots.ownership().withMove(RUNNING_MOVE));
+    List<PlannedMove> moves = planMove(SLOTS, TARGET);
+    assertThat(new MovePlanner(cluster.client, SlotOperationsTest::createPoller).listRunningMoves())
+        .isEqualTo(moves)
+        .hasSize(1);
+
+    runMoves(
+        moves,
+        source.slots.ownership().withoutMove(RUNNING_MOVE.id()).assignSlots(SLOTS, 1, TARGET));
+
+    assertThat(source.slots.ownership().ownsSlot(0)).isFalse();
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void doesNotRestartAnAbortedMove() {
+    SlotOwnership aborted =
+        source
+            .slots
+            .ownership()
+            .withAbort(new SlotOwnership.Abort(RUNNING_MOVE.id(), "the disk is full"));
+    setSourceOwnership(source.slots.ownership().withMove(RUNNING_MOVE));
+
+    assertThatThrownBy(() -> runMoves(planMove(SLOTS, TARGET), aborted))
+        .hasMessageContaining("was aborted: the disk is full");
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  /** The source reports {@code result} from the third poll on. */
+  private void runMoves(List<PlannedMove> moves, SlotOwnership result) {
+    AtomicInteger pollCount = new AtomicInteger();
+    cluster.onObserve =
+        name -> {
+          if (name.equals(source.name) && pollCount.incrementAndGet() == 3) {
+            setSourceOwnership(result);
+          }
+        };
+    new MoveRunner(cluster.client, 1, _ -> {}).runMoves(moves, createPoller());
+  }
+
+  private List<PlannedMove> planMove(SlotSet slots, GroupId target) {
+    return new MovePlanner(cluster.client, SlotOperationsTest::createPoller)
+        .planMove(slots, target)
+        .moves();
+  }
+
+  private static Poller createPoller() {
+    return FakeCluster.createPoller(Duration.ofMinutes(1));
+  }
+
+  private void setSourceOwnership(SlotOwnership ownership) {
+    source.slots = new SlotsReport(SOURCE, true, ownership, List.of());
+  }
+}
