@@ -5,7 +5,6 @@ import io.rejoindb.cli.backup.BackupManifest;
 import io.rejoindb.cli.backup.ClusterBackup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,25 +29,11 @@ final class BackupCommand implements Callable<Integer> {
       description = "The directory of this cluster's backups.")
   Path directory;
 
-  @Option(
-      names = "--parallel",
-      converter = PositiveIntegerConverter.class,
-      defaultValue = "4",
-      paramLabel = "COUNT",
-      description = "How many groups to copy at once (default: ${DEFAULT-VALUE}).")
-  int parallelism;
-
-  @Option(
-      names = "--timeout",
-      defaultValue = "10m",
-      paramLabel = "DURATION",
-      description = "How long to retry a group (default: ${DEFAULT-VALUE}).")
-  Duration timeout;
+  @Mixin CopyOptions copy;
 
   @Override
   public Integer call() throws IOException {
-    ClusterBackup.Options options =
-        new ClusterBackup.Options(parallelism, timeout, report::printProgress);
+    ClusterBackup.Options options = copy.createOptions(report::printProgress);
     ClusterBackup.Result result =
         ClusterBackup.createBackup(cluster.openClient(), directory, options);
     BackupManifest manifest = result.manifest();

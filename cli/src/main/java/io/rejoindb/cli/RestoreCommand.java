@@ -1,5 +1,7 @@
 package io.rejoindb.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.cli.backup.ClusterRestore;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.PortableSettings;
@@ -23,18 +25,19 @@ import picocli.CommandLine.Option;
 final class RestoreCommand implements Callable<Integer> {
   private record Restored(
       ClusterId clusterId,
+      String state,
       String configFile,
-      String volumesDirectory,
+      @Nullable String volumesDirectory,
       boolean hasOriginalSettings) {}
 
   @Mixin ReportOptions report;
 
+  @Mixin RestorePointOptions point;
+
   @Option(
-      names = "--backup",
-      required = true,
-      paramLabel = "DIRECTORY",
-      description = "One backup, or the directory of all backups to restore the latest.")
-  Path backup;
+      names = "--no-volumes",
+      description = "Write only the configuration, for restore-volume on each machine.")
+  boolean skipsVolumes;
 
   @Option(
       names = "--directory",
@@ -63,20 +66,26 @@ final class RestoreCommand implements Callable<Integer> {
         settingsFile == null ? null : PortableSettings.copyFrom(ClusterConfig.load(settingsFile));
     ClusterRestore.Result result =
         ClusterRestore.restoreCluster(
-            backup, directory, name, settings, basePort.value, report::printProgress);
+            point.selectPoint(),
+            directory,
+            new ClusterRestore.Options(
+                name, settings, basePort.value, !skipsVolumes, report::printProgress));
     Restored restored =
         new Restored(
             result.config().getClusterId(),
+            result.point().describeState(),
             result.config().getFile().toString(),
-            directory.resolve(ClusterRestore.VOLUMES_DIRECTORY).toString(),
+            skipsVolumes ? null : directory.resolve(ClusterRestore.VOLUMES_DIRECTORY).toString(),
             result.hasOriginalSettings());
     report.printReport(
         restored,
-        "Restored as cluster %s.%nConfiguration: %s%nVolumes: %s%n%s%nStart every member on its volume. Do not run init."
+        "Restored %s as cluster %s.%nConfiguration: %s%nVolumes: %s%n%s%nStart every member on its volume. Do not run init."
             .formatted(
+                restored.state(),
                 restored.clusterId(),
                 restored.configFile(),
-                restored.volumesDirectory(),
+                requireNonNullElse(
+                    restored.volumesDirectory(), "run restore-volume for each data member"),
                 describeSettings(result)));
     return 0;
   }

@@ -3,6 +3,7 @@ package io.rejoindb.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.client.RejoinException;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Ports;
 import io.rejoindb.config.Quantities;
@@ -68,7 +69,12 @@ public final class RootCommand {
           VerifyCommand.class,
           ChangesCommand.class,
           BackupCommand.class,
+          ArchiveCommand.class,
           RestoreCommand.class,
+          RestoreVolumeCommand.class,
+          RestoreRecordsCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
           InspectCommand.class,
           SchedulerCommand.class,
           BenchCommand.class,
@@ -146,7 +152,7 @@ public final class RootCommand {
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
     String message =
         switch (exception) {
-          case ConfigException _, AdminException _ -> exception.getMessage();
+          case ConfigException _, AdminException _, RejoinException _ -> exception.getMessage();
           case IOException failure -> describeIoFailure(failure);
           case UncheckedIOException unchecked ->
               describeIoFailure(requireNonNull(unchecked.getCause()));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Command<T> {
   final byte @Nullable [] token;
   final @Nullable Duration timeout;
   private final boolean hasLargeReply;
+  private final @Nullable Integer slot;
 
   private Command(
       byte[][] arguments,
@@ -35,7 +37,8 @@ public final class Command<T> {
       Function<Reply, T> decoder,
       byte @Nullable [] token,
       @Nullable Duration timeout,
-      boolean hasLargeReply) {
+      boolean hasLargeReply,
+      @Nullable Integer slot) {
     if (arguments.length < 2) {
       throw new IllegalArgumentException("arguments must start with a command name and a key");
     }
@@ -45,6 +48,7 @@ public final class Command<T> {
     this.token = token;
     this.timeout = timeout;
     this.hasLargeReply = hasLargeReply;
+    this.slot = slot;
   }
 
   /** Returns any read command. {@code arguments} starts with the command name and its first key. */
@@ -60,13 +64,13 @@ public final class Command<T> {
   }
 
   static <T> Command<T> create(Kind kind, Function<Reply, T> decoder, byte[]... arguments) {
-    return new Command<>(arguments, kind, decoder, null, null, false);
+    return new Command<>(arguments, kind, decoder, null, null, false, null);
   }
 
   /** Returns a copy with its own timeout, which covers all attempts. */
   public Command<T> withTimeout(Duration timeout) {
     Duration checkedTimeout = ClientSettings.checkTimeout(timeout);
-    return new Command<>(arguments, kind, decoder, token, checkedTimeout, hasLargeReply);
+    return new Command<>(arguments, kind, decoder, token, checkedTimeout, hasLargeReply, slot);
   }
 
   /**
@@ -76,7 +80,7 @@ public final class Command<T> {
   public Command<T> withToken(byte[] token) {
     checkIsWrite();
     return new Command<>(
-        arguments, Kind.EXACTLY_ONCE_WRITE, decoder, token, timeout, hasLargeReply);
+        arguments, Kind.EXACTLY_ONCE_WRITE, decoder, token, timeout, hasLargeReply, slot);
   }
 
   /** Like {@link #withToken(byte[])}, with the UTF-8 encoding of {@code token}. */
@@ -90,17 +94,35 @@ public final class Command<T> {
    */
   public Command<T> withoutToken() {
     checkIsWrite();
-    return new Command<>(arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply);
+    return new Command<>(
+        arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply, slot);
   }
 
   /** Returns a copy that uses an I/O thread for large messages, where it delays no small ones. */
   public Command<T> withLargeReply() {
-    return new Command<>(arguments, kind, decoder, token, timeout, true);
+    return new Command<>(arguments, kind, decoder, token, timeout, true, slot);
+  }
+
+  /**
+   * Returns a copy of a read without a key, such as {@code SCAN}, for the owner of {@code slot}.
+   */
+  public Command<T> withSlot(int slot) {
+    if (kind != Kind.READ) {
+      throw new IllegalStateException("a slot applies only to reads, but " + this + " is a write");
+    }
+    return new Command<>(
+        arguments,
+        kind,
+        decoder,
+        token,
+        timeout,
+        hasLargeReply,
+        Objects.checkIndex(slot, HashSlots.SLOT_COUNT));
   }
 
   /** Returns a copy whose result is the reply itself. */
   Command<Reply> withoutDecoder() {
-    return new Command<>(arguments, kind, Function.identity(), token, timeout, hasLargeReply);
+    return new Command<>(arguments, kind, Function.identity(), token, timeout, hasLargeReply, slot);
   }
 
   byte[] getKey() {
@@ -117,7 +139,7 @@ public final class Command<T> {
   }
 
   int computeSlot() {
-    return HashSlots.computeSlot(getKey());
+    return slot != null ? slot : HashSlots.computeSlot(getKey());
   }
 
   private void checkIsWrite() {

@@ -33,6 +33,10 @@ public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTrans
         SlotSet.ALL.subtract(SlotSet.ofBits(owned)).subtract(inTransit), duplicated, inTransit);
   }
 
+  public SlotSet getInexactSlots() {
+    return orphaned.union(duplicated).union(inTransit);
+  }
+
   public boolean isExact() {
     return orphaned.isEmpty() && duplicated.isEmpty() && inTransit.isEmpty();
   }

@@ -55,12 +55,16 @@ final class FeedTraffic implements AutoCloseable {
   /** Stops, and reads all records with ordinary commands. */
   Map<String, MirroredRecord> readRecords() {
     close();
+    return readRecords(client);
+  }
+
+  static Map<String, MirroredRecord> readRecords(RejoinClient client) {
     Map<String, MirroredRecord> records = new HashMap<>();
     for (int tag = 0; tag < TAG_COUNT; tag++) {
       for (String name : NAMES) {
         client
             .execute(Commands.getRecord("{" + tag + "}" + name))
-            .ifPresent(record -> records.put(record.key(), convertRecord(record)));
+            .ifPresent(record -> records.put(record.key(), convertRecord(client, record)));
       }
     }
     return records;
@@ -72,7 +76,7 @@ final class FeedTraffic implements AutoCloseable {
     completion.join();
   }
 
-  private MirroredRecord convertRecord(StoredRecord record) {
+  private static MirroredRecord convertRecord(RejoinClient client, StoredRecord record) {
     Reply expiry = client.execute(Command.read(encodeWords(List.of("PEXPIRETIME", record.key()))));
     Map<String, String> fields = new HashMap<>();
     if (record instanceof StoredRecord.HashRecord hash) {

@@ -68,6 +68,17 @@ public final class OwnershipSurvey {
     return waitUntil(client, OwnershipSurvey::describeMissingLeaders, poller);
   }
 
+  /** Returns the ownership of the groups that own {@code slots}, once each slot has an owner. */
+  public static List<SlotOwnership> waitForOwners(
+      AdminClient client, SlotSet slots, Poller poller) {
+    OwnershipSurvey survey =
+        waitUntil(client, candidate -> candidate.describeMissingOwners(slots), poller);
+    return survey.getGroups().stream()
+        .map(survey::getOwnership)
+        .filter(ownership -> ownership.getOwnedSlots().intersects(slots))
+        .toList();
+  }
+
   Optional<String> describeMissingLeaders() {
     List<GroupId> groups = views.keySet().stream().filter(group -> !hasLeader(group)).toList();
     return groups.isEmpty()

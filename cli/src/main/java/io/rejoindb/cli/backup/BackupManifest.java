@@ -2,8 +2,10 @@ package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.PortableSettings;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ public record BackupManifest(
    * One group's checkpoint.
    *
    * @param position the last entry that it holds, which is committed
+   * @param timeMillis its logged clock
+   * @param ownership null in a backup of release 0.1.0
    * @param transferredBytes what was not already in the previous backup
    */
   public record GroupBackup(
@@ -43,6 +48,8 @@ public record BackupManifest(
       MemberName source,
       HistoryId historyId,
       LogPosition position,
+      long timeMillis,
+      @Nullable SlotOwnership ownership,
       long transferredBytes,
       List<BackupFile> files) {
     public GroupBackup {
@@ -75,6 +82,38 @@ public record BackupManifest(
     if (!groups.stream().map(GroupBackup::group).toList().equals(layout.getGroups())) {
       throw new IllegalArgumentException(
           "groups must list each of the " + layout.groupCount() + " groups in order");
+    }
+  }
+
+  Optional<GroupBackup> findGroup(GroupId group) {
+    return groups.stream().filter(backup -> backup.group().equals(group)).findFirst();
+  }
+
+  SlotOwnership getOwnership(GroupBackup backup) {
+    return backup.ownership() != null
+        ? backup.ownership()
+        : SlotOwnership.createInitial(layout.getInitialSlots(backup.group()));
+  }
+
+  /** Returns a new, modifiable map. */
+  Map<GroupId, SlotOwnership> getOwnershipByGroup() {
+    Map<GroupId, SlotOwnership> ownership = new TreeMap<>();
+    groups.forEach(backup -> ownership.put(backup.group(), getOwnership(backup)));
+    return ownership;
+  }
+
+  /** Returns whether the backup is known to have no write after {@code time}. */
+  boolean isUsableAt(Instant time) {
+    return groups.stream()
+        .allMatch(
+            backup -> backup.ownership() != null && backup.timeMillis() <= time.toEpochMilli());
+  }
+
+  void checkCluster(String backupName, ClusterId expectedId) {
+    if (!expectedId.equals(clusterId)) {
+      throw new AdminException(
+          "%s is a backup of cluster %s, not of %s; use another directory"
+              .formatted(backupName, clusterId, expectedId));
     }
   }
 

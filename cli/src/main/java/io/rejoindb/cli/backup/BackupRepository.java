@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * A locked directory of numbered backups. A file that did not change between two of them is one
+ * A directory of numbered backups. A file that did not change between two of them is one
  * hard-linked file, so each backup is complete by itself and any can be deleted.
  */
 final class BackupRepository implements AutoCloseable {
@@ -36,9 +36,19 @@ final class BackupRepository implements AutoCloseable {
   private final Path directory;
   private final LocalDisk disk;
 
+  /** Opens and locks {@code directory}. */
   BackupRepository(Path directory) throws IOException {
+    this(directory, LocalDisk.lock(directory));
+  }
+
+  private BackupRepository(Path directory, LocalDisk disk) {
     this.directory = directory;
-    this.disk = LocalDisk.lock(directory);
+    this.disk = disk;
+  }
+
+  /** Takes no lock, because a complete backup never changes. */
+  static BackupRepository openForReading(Path directory) throws IOException {
+    return new BackupRepository(directory, LocalDisk.openWithoutLock(directory));
   }
 
   static String getGroupDirectory(String backupName, GroupId group) {
@@ -59,10 +69,13 @@ final class BackupRepository implements AutoCloseable {
     }
   }
 
+  /** Returns the names of the complete backups, oldest first. */
+  List<String> listNames() throws IOException {
+    return disk.list(Disk.ROOT).stream().filter(BACKUP_NAME.asMatchPredicate()).toList();
+  }
+
   Optional<String> findLatestName() throws IOException {
-    return disk.list(Disk.ROOT).reversed().stream()
-        .filter(BACKUP_NAME.asMatchPredicate())
-        .findFirst();
+    return listNames().reversed().stream().findFirst();
   }
 
   /** Reads a backup's manifest, or throws {@link AdminException} if it is missing or damaged. */

@@ -1,6 +1,7 @@
 package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
@@ -11,7 +12,11 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.PortableSettings;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -24,15 +29,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Backs up a running cluster. Each group's backup is a committed prefix of its log that includes
- * every write acknowledged before that group's turn. Groups are not synchronized with one another.
+ * every write acknowledged before that group's turn. Groups are not synchronized with one another,
+ * except that each slot has exactly one owner.
  */
 public final class ClusterBackup {
   /** A complete backup and its directory's name. */
@@ -42,20 +53,22 @@ public final class ClusterBackup {
    * How a backup runs.
    *
    * @param parallelism how many groups are copied at once
+   * @param bytesPerSecond the limit for each of them
    * @param groupTimeout after how long a group's failing attempts end the backup
    * @param progress receives one line at a time, from any thread
    */
-  public record Options(int parallelism, Duration groupTimeout, Consumer<String> progress) {}
+  public record Options(
+      int parallelism, long bytesPerSecond, Duration groupTimeout, Consumer<String> progress) {}
 
   private final AdminClient admin;
   private final BackupRepository repository;
-  private final ImageClient images;
+  private final PeerClient images;
   private final Options options;
   private final String previousName;
   private final @Nullable BackupManifest previous;
 
   private ClusterBackup(
-      AdminClient admin, BackupRepository repository, ImageClient images, Options options)
+      AdminClient admin, BackupRepository repository, PeerClient images, Options options)
       throws IOException {
     this.admin = admin;
     this.repository = repository;
@@ -71,9 +84,15 @@ public final class ClusterBackup {
       throws IOException {
     PrivateFiles.restrictUmask();
     try (BackupRepository repository = new BackupRepository(Files.createDirectories(directory));
-        ImageClient images = new ImageClient(admin.getConfig())) {
+        PeerClient images = new PeerClient(admin.getConfig())) {
       repository.prepareForWriting();
       return new ClusterBackup(admin, repository, images, options).copyAllGroups();
+    }
+  }
+
+  public static boolean hasBackup(Path directory) throws IOException {
+    try (BackupRepository repository = BackupRepository.openForReading(directory)) {
+      return repository.findLatestName().isPresent();
     }
   }
 
@@ -89,28 +108,56 @@ public final class ClusterBackup {
 
   private Result copyAllGroups() throws IOException {
     ClusterConfig config = admin.getConfig();
-    if (previous != null && !config.getClusterId().equals(previous.clusterId())) {
-      throw new AdminException(
-          previousName
-              + " is a backup of cluster "
-              + previous.clusterId()
-              + ", not of "
-              + config.getClusterId()
-              + "; use another directory");
+    if (previous != null) {
+      previous.checkCluster(previousName, config.getClusterId());
     }
     Instant startedAt = Instant.now();
     repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
-    List<GroupBackup> groups =
-        Parallel.map(config.getLayout().getGroups(), options.parallelism(), this::backUpGroup);
-    BackupManifest manifest =
-        new BackupManifest(
-            BackupManifest.FORMAT,
-            config.getClusterId(),
-            config.getLayout(),
-            PortableSettings.copyFrom(config).literals(),
-            startedAt,
-            groups);
-    return new Result(repository.commitPartial(manifest), manifest);
+    Map<GroupId, GroupBackup> copies = new TreeMap<>();
+    Collection<GroupId> pendingGroups = config.getLayout().getGroups();
+    for (Poller poller = null; ; ) {
+      Parallel.map(pendingGroups, options.parallelism(), this::backUpGroup)
+          .forEach(copy -> copies.put(copy.group(), copy));
+      BackupManifest manifest =
+          new BackupManifest(
+              BackupManifest.FORMAT,
+              config.getClusterId(),
+              config.getLayout(),
+              PortableSettings.copyFrom(config).literals(),
+              startedAt,
+              List.copyOf(copies.values()));
+      SlotSet movedSlots = SlotCoverage.compute(manifest.getOwnershipByGroup()).getInexactSlots();
+      if (movedSlots.isEmpty()) {
+        return new Result(repository.commitPartial(manifest), manifest);
+      }
+      pendingGroups = findInvolvedGroups(manifest, movedSlots);
+      poller = poller != null ? poller : new Poller(options.groupTimeout(), options.progress());
+      poller.waitFor("exactly one owner of slots " + movedSlots);
+    }
+  }
+
+  /** Returns the groups whose copies have owned any of {@code slots}, and their recipients. */
+  private Set<GroupId> findInvolvedGroups(BackupManifest manifest, SlotSet slots) {
+    Set<GroupId> groups = new TreeSet<>();
+    manifest
+        .getOwnershipByGroup()
+        .forEach((group, ownership) -> {
+          for (SlotAssignment assignment : ownership.assignments()) {
+            if (slots.intersects(new SlotSet(List.of(assignment.slots())))) {
+              groups.add(requireNonNullElse(assignment.recipient(), group));
+              groups.add(group);
+            }
+          }
+        });
+    groups.removeIf(manifest.layout()::isRemoved);
+    for (GroupId group : groups) {
+      if (!manifest.layout().hasGroup(group)) {
+        throw new ConfigException(
+            "group %s has received slots, so %s is outdated"
+                .formatted(group, admin.getConfig().getGroupChangesFile()));
+      }
+    }
+    return groups;
   }
 
   private GroupBackup backUpGroup(GroupId group) {
@@ -118,8 +165,9 @@ public final class ClusterBackup {
         new GroupCopy(
             repository,
             group,
+            admin.getConfig().getLayout().getInitialSlots(group),
             previousName,
-            previous == null ? null : previous.groups().get(group.value()));
+            previous == null ? null : previous.findGroup(group).orElse(null));
     Poller poller = new Poller(options.groupTimeout(), options.progress());
     LogIndex requiredIndex = waitForCommitIndex(group, poller);
     for (int attempt = 0; ; attempt++) {
@@ -158,7 +206,7 @@ public final class ClusterBackup {
         throw new ImageUnavailableException(
             source.name() + " has not applied index " + requiredIndex + " yet");
       }
-      return copy.copyImage(image, source.name());
+      return copy.copyImage(image, source.name(), new RateLimiter(options.bytesPerSecond()));
     }
   }
 

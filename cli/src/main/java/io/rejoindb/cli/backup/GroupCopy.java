@@ -1,10 +1,15 @@
 package io.rejoindb.cli.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.cli.backup.BackupManifest.BackupFile;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -30,10 +35,12 @@ import org.jspecify.annotations.Nullable;
 record GroupCopy(
     BackupRepository repository,
     GroupId group,
+    List<SlotRange> initialSlots,
     String previousName,
     @Nullable GroupBackup previous) {
   /** Copies and verifies {@code image}, linking the files that the previous backup has. */
-  GroupBackup copyImage(ImageSource image, MemberName source) throws IOException {
+  GroupBackup copyImage(ImageSource image, MemberName source, RateLimiter limiter)
+      throws IOException {
     LocalDisk disk = repository.getDisk();
     String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group);
     disk.createDirectory(directory);
@@ -47,7 +54,9 @@ record GroupCopy(
         linkedHashes.put(file.name(), linked.sha256());
       }
       while (!copier.isComplete() && copier.getCurrentFile().equals(file)) {
+        long earlierBytes = copier.getTransferredBytes();
         copier.copyNextChunk();
+        limiter.waitForUnits(copier.getTransferredBytes() - earlierBytes);
       }
     }
     LogPosition position = verifyCopy(image, directory);
@@ -69,6 +78,9 @@ record GroupCopy(
         source,
         image.getManifest().historyId(),
         position,
+        LoggedState.readClockMillis(disk, directory),
+        requireNonNullElse(
+            LoggedState.findOwnership(disk, directory), SlotOwnership.createInitial(initialSlots)),
         copier.getTransferredBytes(),
         files);
   }

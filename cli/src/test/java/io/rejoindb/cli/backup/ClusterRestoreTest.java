@@ -125,7 +125,9 @@ class ClusterRestoreTest {
   private ClusterRestore.Result restoreBackup(Path target, @Nullable PortableSettings settings)
       throws IOException {
     return ClusterRestore.restoreCluster(
-        backups, target, null, settings, Ports.DEFAULT_BASE_PORT, _ -> {});
+        RestorePoint.select(backups, null),
+        target,
+        new ClusterRestore.Options(null, settings, Ports.DEFAULT_BASE_PORT, true, _ -> {}));
   }
 
   private void createBackup(int epoch, @Nullable Map<String, String> settings) throws IOException {
@@ -140,7 +142,8 @@ class ClusterRestoreTest {
       }
       HistoryId historyId = new HistoryId(UUID.randomUUID());
       GroupBackup group =
-          new GroupBackup(GROUP, LAYOUT.getMemberName(GROUP, 0), historyId, POSITION, 0, files);
+          new GroupBackup(
+              GROUP, LAYOUT.getMemberName(GROUP, 0), historyId, POSITION, 0, null, 0, files);
       ClusterId clusterId = new ClusterId(UUID.randomUUID());
       repository.commitPartial(
           new BackupManifest(

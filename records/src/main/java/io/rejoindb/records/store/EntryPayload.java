@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a log entry: a format version, a kind, and then changes to rows, of which a digest
@@ -57,6 +58,20 @@ public final class EntryPayload {
               .formatted(payload[0], GroupFormat.SLOT_TAGS));
     }
     visitChanges(new ChangeReader(payload, CHANGES_OFFSET), visitor);
+  }
+
+  /** Returns the value that {@code entry} puts in the row {@code key}, or null if it puts none. */
+  public static byte @Nullable [] findValue(LogEntry entry, RowKey key) {
+    byte[] value = null;
+    if (entry instanceof DataEntry data && data.payload().length >= CHANGES_OFFSET) {
+      for (ChangeReader changes = new ChangeReader(data.payload(), CHANGES_OFFSET);
+          changes.advance(); ) {
+        if (changes.getHeader().tag() == TAG_PUT && changes.getHeader().key().equals(key)) {
+          value = changes.copyOperand();
+        }
+      }
+    }
+    return value;
   }
 
   private static void visitChanges(ChangeReader changes, EntryVisitor visitor) {

@@ -44,6 +44,7 @@ import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.volume.LogServer;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;
@@ -115,6 +116,7 @@ final class DataMember implements Member {
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))
             ::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
+    node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
     moveHost = new MoveHost(node.getEventLoop(), node.getConnector(), topology, records);
     warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =

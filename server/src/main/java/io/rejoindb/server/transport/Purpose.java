@@ -16,7 +16,9 @@ public enum Purpose {
    * The requests of one group's leader to another's in a slot move, and their replies. Since
    * version 2.
    */
-  MOVE(256 << 20);
+  MOVE(256 << 20),
+  /** An archiver's requests for committed entries, and their replies. Since version 2. */
+  LOG(256 << 20);
 
   private final int maxFrameLength;
 

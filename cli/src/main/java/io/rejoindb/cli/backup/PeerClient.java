@@ -16,36 +16,42 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Opens replicas' images from outside the cluster, authenticated by the cluster secret. */
-final class ImageClient implements AutoCloseable {
+/**
+ * Connects to replicas' peer ports from outside the cluster, authenticated by the cluster secret.
+ */
+final class PeerClient implements AutoCloseable {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop eventLoop = Channels.createEventLoop("backup-network");
   private final PeerTransport transport;
 
-  ImageClient(ClusterConfig config) {
+  PeerClient(ClusterConfig config) {
     // The handshake needs a name and an address. Nothing connects back on an image connection.
     ProcessInfo self =
         new ProcessInfo(new MemberName("backup"), UUID.randomUUID(), new Address("localhost", 1));
-    List<String> secrets = config.getSecrets().readClusterSecrets();
+    // Fails early. Each handshake reads the file again, since an archiver outlasts a rotation.
+    var _ = config.getSecrets().readClusterSecrets();
     Credentials credentials =
         new Credentials(
             config.getClusterId(),
             config.getLayout().getDimensions(),
             self,
-            () -> secrets,
+            config.getSecrets()::readClusterSecrets,
             new SecureRandom());
     TransportSecurity security = TransportSecurity.createOutboundOnly(config);
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
   }
 
   ImageSource openImage(MemberName name, Address address) throws ImageUnavailableException {
-    return RemoteImage.open(
-        transport.connect(Purpose.IMAGE, name, address).thenApply(FrameConnection::attach), false);
+    return RemoteImage.open(connect(Purpose.IMAGE, name, address), false);
+  }
+
+  CompletableFuture<FrameConnection> connect(Purpose purpose, MemberName name, Address address) {
+    return transport.connect(purpose, name, address).thenApply(FrameConnection::attach);
   }
 
   @Override

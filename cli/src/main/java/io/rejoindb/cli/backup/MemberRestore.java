@@ -1,0 +1,131 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.volume.ArchiveRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores one volume at a time, each from the point that a file beside the new configuration
+ * names.
+ */
+public final class MemberRestore {
+  public static final String FILE_NAME = "restore.json";
+  private static final int FORMAT = 1;
+
+  /** {@code backupStartedAt} tells the backup from any other of its name. */
+  private record Plan(
+      int format,
+      ClusterId clusterId,
+      String backupName,
+      Instant backupStartedAt,
+      @Nullable Instant time) {
+    Plan {
+      if (format != FORMAT) {
+        throw new IllegalArgumentException(
+            "format is " + format + ", and this build reads only " + FORMAT);
+      }
+      requireNonNull(backupName, "backup_name is missing");
+    }
+  }
+
+  private MemberRestore() {}
+
+  static void writePlan(RestorePoint point, ClusterConfig config) throws IOException {
+    Plan plan =
+        new Plan(
+            FORMAT,
+            config.getClusterId(),
+            point.backupName(),
+            point.manifest().startedAt(),
+            point.time());
+    TextFiles.createFile(
+        config.getFile().resolveSibling(FILE_NAME),
+        Json.formatIndented(plan) + "\n",
+        TextFiles.WORLD_READABLE);
+  }
+
+  /**
+   * Creates the volume of {@code name} in {@code volume}, which must be empty, and returns the
+   * restored point.
+   */
+  public static RestorePoint restoreVolume(
+      ClusterConfig config, Path backups, MemberName name, Path volume, Path workDirectory)
+      throws IOException {
+    GroupId group =
+        config
+            .getLayout()
+            .findGroup(name)
+            .filter(candidate -> config.getLayout().getMembers(candidate).contains(name))
+            .orElseThrow(() ->
+                new ConfigException(
+                    "--name " + name + " is no data member; a witness starts on an empty volume"));
+    RestorePoint point = readPlan(config, backups);
+    try (Stream<Path> files = Files.list(Files.createDirectories(volume))) {
+      if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
+        throw new AdminException(volume + " is not empty; restore never overwrites");
+      }
+    }
+    checkGroupIsStopped(config, group);
+    VolumeRestore.restoreVolumes(point, config, group, Map.of(name, volume), workDirectory);
+    TextFiles.syncDirectory(volume.toRealPath().resolve(".."));
+    return point;
+  }
+
+  private static RestorePoint readPlan(ClusterConfig config, Path backups) throws IOException {
+    Path file = config.getFile().resolveSibling(FILE_NAME);
+    Plan plan;
+    try {
+      plan = Json.parse(TextFiles.readText(file), Plan.class);
+    } catch (IllegalArgumentException invalid) {
+      throw new ConfigException(file + ": " + invalid.getMessage(), invalid);
+    }
+    if (!config.getClusterId().equals(plan.clusterId())) {
+      throw new ConfigException(file + " belongs to cluster " + plan.clusterId());
+    }
+    boolean isOneBackup = Files.exists(backups.resolve(BackupManifest.FILE_NAME));
+    RestorePoint point =
+        RestorePoint.select(
+            isOneBackup ? backups : backups.resolve(plan.backupName()), plan.time());
+    if (!point.manifest().startedAt().equals(plan.backupStartedAt())) {
+      throw new ConfigException(
+          "%s names the backup of %s, not that of %s"
+              .formatted(file, plan.backupStartedAt(), point.manifest().startedAt()));
+    }
+    return point;
+  }
+
+  /** For a group that has served, another copy of its first state is a rolled-back volume. */
+  private static void checkGroupIsStopped(ClusterConfig config, GroupId group) {
+    Map<MemberName, Address> members = new HashMap<>(AddressBook.open(config, null).getAddresses());
+    members.keySet().retainAll(config.getLayout().getMembers(group));
+    try (PeerClient peers = new PeerClient(config);
+        LogClient log = new LogClient(peers, () -> members)) {
+      if (log.fetchReply(new ArchiveRequest(new HistoryId(UUID.randomUUID()), LogPosition.ZERO))
+          != null) {
+        throw new AdminException(
+            "group " + group + " is serving already; start the member on an empty volume instead");
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.cli.backup.GroupArchive.OwnershipEvent;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state that can be restored.
+ *
+ * @param backups the directory of all backups and their archive
+ * @param time up to when the archive is replayed; null for the backup alone
+ */
+public record RestorePoint(
+    Path backups, String backupName, BackupManifest manifest, @Nullable Instant time) {
+  /** How far a time is moved back to avoid an instant at which a slot changes its owner. */
+  private static final long MAX_ADJUSTMENT_MILLIS = 1000;
+
+  /**
+   * Selects the latest backup that has no write after {@code time}.
+   *
+   * @param backup one backup's directory, or the directory of all
+   */
+  public static RestorePoint select(Path backup, @Nullable Instant time) throws IOException {
+    Path source = backup.toRealPath();
+    boolean isOneBackup = Files.exists(source.resolve(BackupManifest.FILE_NAME));
+    Path backups = isOneBackup ? requireNonNull(source.getParent()) : source;
+    try (BackupRepository repository = BackupRepository.openForReading(backups)) {
+      for (String name :
+          isOneBackup
+              ? List.of(source.getFileName().toString())
+              : repository.listNames().reversed()) {
+        BackupManifest manifest = repository.readManifest(name);
+        if (time == null || manifest.isUsableAt(time)) {
+          return new RestorePoint(backups, name, manifest, time);
+        }
+      }
+    }
+    throw new AdminException(
+        backup + " holds no complete backup" + (time == null ? "" : " from before " + time));
+  }
+
+  /**
+   * Returns this point, or one up to a second earlier, at which each of {@code slots} has exactly
+   * one owner. Groups' clocks differ slightly, and a moving slot has no owner for a few
+   * milliseconds.
+   */
+  public RestorePoint alignToOwners(SlotSet slots) throws IOException {
+    if (time == null) {
+      return this;
+    }
+    List<OwnershipEvent> events = readOwnershipEvents();
+    Map<GroupId, SlotOwnership> ownership = manifest.getOwnershipByGroup();
+    long alignedMillis = 0;
+    SlotSet unclearSlots = SlotSet.EMPTY;
+    for (var instant :
+        events.stream()
+            .collect(
+                Collectors.groupingBy(
+                    OwnershipEvent::timeMillis, TreeMap::new, Collectors.toList()))
+            .entrySet()) {
+      if (unclearSlots.isEmpty()) {
+        alignedMillis = instant.getKey() - 1;
+      }
+      instant.getValue().forEach(event -> ownership.put(event.group(), event.ownership()));
+      unclearSlots = SlotCoverage.compute(ownership).getInexactSlots().intersect(slots);
+    }
+    checkArchives(findOwners(slots));
+    if (unclearSlots.isEmpty()) {
+      return this;
+    }
+    Instant alignedTime = Instant.ofEpochMilli(alignedMillis);
+    if (time.toEpochMilli() - alignedMillis > MAX_ADJUSTMENT_MILLIS) {
+      throw new AdminException(
+          "at %s, slots %s have no single owner in %s and the archive; the latest earlier time at which they have is %s"
+              .formatted(time, unclearSlots, backupName, alignedTime));
+    }
+    return select(backups, alignedTime).alignToOwners(slots);
+  }
+
+  /** Returns the groups that own any of {@code slots} at this point. */
+  public List<GroupId> findOwners(SlotSet slots) throws IOException {
+    Map<GroupId, SlotOwnership> ownership = manifest.getOwnershipByGroup();
+    readOwnershipEvents().forEach(event -> ownership.put(event.group(), event.ownership()));
+    ownership.values().removeIf(candidate -> !candidate.getOwnedSlots().intersects(slots));
+    return List.copyOf(ownership.keySet());
+  }
+
+  public String describeState() {
+    return time == null ? backupName : backupName + " and the archive up to " + time;
+  }
+
+  GroupArchive getArchive(GroupId group) {
+    return new GroupArchive(backups, group, getBackup(group).historyId());
+  }
+
+  public GroupBackup getBackup(GroupId group) {
+    return manifest
+        .findGroup(group)
+        .orElseThrow(() -> new ConfigException(backupName + " has no group " + group));
+  }
+
+  /** Returns the changes of one group's ownership between the backup and the time, in order. */
+  List<OwnershipEvent> readOwnershipEvents(GroupId group) throws IOException {
+    if (time == null) {
+      return List.of();
+    }
+    long timeMillis = time.toEpochMilli();
+    return getArchive(group).readOwnershipEvents(getBackup(group).position().index()).stream()
+        .filter(event -> event.timeMillis() <= timeMillis)
+        .toList();
+  }
+
+  private List<OwnershipEvent> readOwnershipEvents() throws IOException {
+    List<OwnershipEvent> events = new ArrayList<>();
+    for (GroupBackup backup : manifest.groups()) {
+      events.addAll(readOwnershipEvents(backup.group()));
+    }
+    return events;
+  }
+
+  private void checkArchives(List<GroupId> groups) throws IOException {
+    for (GroupId group : groups) {
+      getArchive(group).checkReaches(requireNonNull(time).toEpochMilli());
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.cli.backup.GroupArchive.OwnershipEvent;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.records.feed.RecordScanner;
+import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowSnapshot;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.testbed.cluster.Directories;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One group's records at a {@link RestorePoint}, in a temporary store that closing deletes. */
+public final class RestoredStore implements AutoCloseable {
+  private static final String STORE_DIRECTORY = "store";
+
+  private final Path directory;
+  private final LocalDisk disk;
+  private @Nullable RocksStateStore store;
+  private SlotSet ownedSlots = SlotSet.EMPTY;
+  private long timeMillis;
+
+  private RestoredStore(Path directory) throws IOException {
+    this.directory = directory;
+    disk = LocalDisk.lock(directory);
+  }
+
+  /**
+   * Verifies the group's backup, and replays its archive in a new directory within {@code
+   * workDirectory}.
+   */
+  public static RestoredStore open(RestorePoint point, GroupId group, Path workDirectory)
+      throws IOException {
+    GroupBackup backup = point.getBackup(group);
+    try (BackupRepository repository = BackupRepository.openForReading(point.backups())) {
+      repository.verifyGroup(point.backupName(), backup);
+    }
+    RestoredStore restored =
+        new RestoredStore(Files.createTempDirectory(workDirectory, "rejoindb-restore."));
+    try {
+      restored.loadState(point, backup);
+      return restored;
+    } catch (IOException | RuntimeException failure) {
+      restored.close();
+      throw failure;
+    }
+  }
+
+  public SlotSet getOwnedSlots() {
+    return ownedSlots;
+  }
+
+  /**
+   * Calls {@link RecordScanner} for the owned ones of {@code slots}, and omits the records that had
+   * expired.
+   */
+  public void scanRecords(SlotSet slots, byte[] prefix, Consumer<Change.Write> visitor) {
+    try (RowSnapshot snapshot = openSnapshot()) {
+      RecordScanner.scanRecords(
+          snapshot,
+          slots.intersect(ownedSlots),
+          prefix,
+          write -> {
+            if (!isExpired(write.expiryTime())) {
+              visitor.accept(write);
+            }
+          });
+    }
+  }
+
+  /** Returns whether {@link #scanRecords} lists {@code key}, which is in an owned slot. */
+  public boolean containsKey(byte[] key) {
+    try (RowSnapshot snapshot = openSnapshot()) {
+      RowKey rowKey = RowKeys.forRecord(key);
+      byte[] row = snapshot.getValue(rowKey);
+      return row != null && !isExpired(new StoredRecord(rowKey, row, null).getExpiryTime());
+    }
+  }
+
+  private boolean isExpired(long expiryTime) {
+    return expiryTime != StoredRecord.NO_EXPIRY && expiryTime <= timeMillis;
+  }
+
+  LocalDisk getDisk() {
+    return disk;
+  }
+
+  /** Writes a checkpoint to {@code path} on {@link #getDisk}, and returns its position. */
+  LogPosition writeCheckpoint(String path) throws IOException {
+    requireNonNull(store).checkpoint(path);
+    return store.getAppliedState().position();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (store != null) {
+      store.close();
+    }
+    disk.close();
+    Directories.deleteTree(directory);
+  }
+
+  private void loadState(RestorePoint point, GroupBackup backup) throws IOException {
+    GroupId group = backup.group();
+    Path source =
+        point.backups().resolve(BackupRepository.getGroupDirectory(point.backupName(), group));
+    Path target = Files.createDirectory(directory.resolve(STORE_DIRECTORY));
+    for (BackupManifest.BackupFile file : backup.files()) {
+      linkOrCopyFile(source.resolve(file.name()), target.resolve(file.name()));
+    }
+    store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, STORE_DIRECTORY);
+    Instant time = point.time();
+    GroupArchive archive = point.getArchive(group);
+    AdminException gap = time == null ? null : archive.replayEntries(store, time.toEpochMilli());
+    try (RowSnapshot snapshot = openSnapshot()) {
+      ownedSlots =
+          OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
+              .getOwnedSlots();
+      timeMillis = time == null ? LoggedState.readClockMillis(snapshot) : time.toEpochMilli();
+    }
+    List<OwnershipEvent> events = point.readOwnershipEvents(group);
+    SlotSet expectedSlots =
+        (events.isEmpty() ? point.manifest().getOwnership(backup) : events.getLast().ownership())
+            .getOwnedSlots();
+    // The archive of an emptied group ends when the group is removed.
+    if (gap != null && !(ownedSlots.isEmpty() && expectedSlots.isEmpty())) {
+      throw gap;
+    }
+    if (!ownedSlots.equals(expectedSlots)) {
+      throw new AdminException(
+          archive.getDirectory() + " lacks an ownership file for a change in its log");
+    }
+  }
+
+  private RowSnapshot openSnapshot() {
+    return requireNonNull(requireNonNull(store).tryOpenSnapshot());
+  }
+
+  /** Links only the files that RocksDB never modifies. */
+  private static void linkOrCopyFile(Path source, Path target) throws IOException {
+    if (!source.toString().endsWith(".sst") && !source.toString().endsWith(".blob")) {
+      Files.copy(source, target);
+      return;
+    }
+    try {
+      Files.createLink(target, source);
+    } catch (FileSystemException onAnotherFileSystem) {
+      Files.copy(source, target);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.rejoindb.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.cli.backup.ClusterBackup;
+import io.rejoindb.cli.backup.RestorePoint;
+import io.rejoindb.cli.backup.RestoredStore;
+import io.rejoindb.cli.feed.ChangeJson;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.disk.PrivateFiles;
+import io.rejoindb.testbed.cluster.Directories;
+import java.io.BufferedWriter;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Writes each group's records, from one state of that group, to a file of JSON lines. */
+public record RecordExport(
+    Path directory, RecordSelection selection, ClusterBackup.Options options) {
+  private static final String SNAPSHOT_DIRECTORY = "snapshot";
+  private static final String WORK_DIRECTORY = "work";
+
+  /** Exports a live cluster through a temporary backup, and returns the names of the files. */
+  public Set<String> exportCluster(AdminClient admin) throws IOException {
+    String source = "cluster " + admin.getConfig().getClusterId();
+    try (LocalDisk _ = beginExport(source)) {
+      Path snapshot = Files.createDirectories(directory.resolve(SNAPSHOT_DIRECTORY));
+      if (!ClusterBackup.hasBackup(snapshot)) {
+        var _ = ClusterBackup.createBackup(admin, snapshot, options);
+      }
+      return writeFiles(source, RestorePoint.select(snapshot, null));
+    }
+  }
+
+  /** Exports an earlier state, and returns the names of the files. */
+  public Set<String> exportPoint(RestorePoint requestedPoint) throws IOException {
+    RestorePoint point = selection.alignPoint(requestedPoint);
+    String source =
+        "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
+    try (LocalDisk _ = beginExport(source)) {
+      options.progress().accept("Exporting " + point.describeState());
+      return writeFiles(source, point);
+    }
+  }
+
+  /** Returns the lock of the directory, which must be empty or hold the same export unfinished. */
+  private LocalDisk beginExport(String source) throws IOException {
+    PrivateFiles.restrictUmask();
+    ExportManifest manifest = new ExportManifest(ExportManifest.FORMAT, source, selection, null);
+    if (Directories.isEmpty(Files.createDirectories(directory))) {
+      manifest.write(directory);
+    } else if (Files.notExists(directory.resolve(ExportManifest.FILE_NAME))
+        || !ExportManifest.read(directory).equals(manifest)) {
+      throw new ConfigException(
+          directory + " is neither empty nor an unfinished export with the same options");
+    }
+    return LocalDisk.lock(directory);
+  }
+
+  private Set<String> writeFiles(String source, RestorePoint point) throws IOException {
+    deleteDirectory(WORK_DIRECTORY);
+    Files.createDirectory(directory.resolve(WORK_DIRECTORY));
+    Map<String, Long> checksums = new TreeMap<>();
+    Parallel.map(
+            selection.listGroups(point), options.parallelism(), group -> exportGroup(point, group))
+        .forEach(checksums::putAll);
+    TextFiles.syncDirectory(directory);
+    new ExportManifest(ExportManifest.FORMAT, source, selection, checksums).write(directory);
+    deleteDirectory(WORK_DIRECTORY);
+    deleteDirectory(SNAPSHOT_DIRECTORY);
+    return checksums.keySet();
+  }
+
+  /** Returns the name and checksum of the group's file, which appears only when it is complete. */
+  private Map<String, Long> exportGroup(RestorePoint point, GroupId group) {
+    String name = "group-" + group + ".jsonl";
+    Path file = directory.resolve(name);
+    try {
+      if (Files.notExists(file)) {
+        Path partialFile = directory.resolve(WORK_DIRECTORY, name);
+        writeLines(point, group, partialFile);
+        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        options.progress().accept("Wrote " + file);
+      }
+      return Map.of(name, ExportManifest.computeChecksum(file));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void writeLines(RestorePoint point, GroupId group, Path file) throws IOException {
+    try (RestoredStore store = RestoredStore.open(point, group, directory.resolve(WORK_DIRECTORY));
+        FileOutputStream output = new FileOutputStream(file.toFile());
+        Writer lines = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
+      store.scanRecords(
+          selection.getSlots(),
+          selection.getPrefixBytes(),
+          write -> {
+            try {
+              lines.append(ChangeJson.encodeChange(write).toString()).append('\n');
+            } catch (IOException failure) {
+              throw new UncheckedIOException(failure);
+            }
+          });
+      lines.flush();
+      output.getChannel().force(false);
+    }
+  }
+
+  private void deleteDirectory(String name) throws IOException {
+    if (Files.exists(directory.resolve(name))) {
+      Directories.deleteTree(directory.resolve(name));
+    }
+  }
+}

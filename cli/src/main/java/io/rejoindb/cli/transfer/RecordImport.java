@@ -1,0 +1,153 @@
+package io.rejoindb.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.resp.feed.Change;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** Validates files of JSON lines, then writes their records to a live cluster. */
+public final class RecordImport {
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Input(Path file, long checksum) {}
+
+  private final RejoinClient client;
+  private final ClusterId clusterId;
+  private final Path progressDirectory;
+  private final RecordWriter.Options options;
+
+  public RecordImport(
+      RejoinClient client,
+      ClusterId clusterId,
+      Path progressDirectory,
+      RecordWriter.Options options) {
+    this.client = client;
+    this.clusterId = clusterId;
+    this.progressDirectory = progressDirectory;
+    this.options = options;
+  }
+
+  /**
+   * Imports {@code paths}, each a file or the directory of an export. It writes nothing if one is
+   * invalid.
+   */
+  public WriteCounts importFiles(List<Path> paths) throws IOException {
+    Map<Path, OptionalLong> expectedChecksums = new LinkedHashMap<>();
+    for (Path path : paths) {
+      if (!Files.isDirectory(path)) {
+        expectedChecksums.put(path, OptionalLong.empty());
+        continue;
+      }
+      Map<String, Long> checksums = ExportManifest.read(path).checksums();
+      if (checksums == null) {
+        throw new ConfigException(path + " is an unfinished export; run export again");
+      }
+      checksums.forEach(
+          (name, checksum) -> expectedChecksums.put(path.resolve(name), OptionalLong.of(checksum)));
+    }
+    List<Input> inputs =
+        Parallel.map(
+            expectedChecksums.entrySet(),
+            options.parallelism(),
+            entry -> validateFile(entry.getKey(), entry.getValue()));
+    WriteCounts counts =
+        WriteCounts.sum(Parallel.map(inputs, options.parallelism(), this::importFile));
+    for (Input input : inputs) {
+      Files.deleteIfExists(getProgressFile(input));
+    }
+    return counts;
+  }
+
+  private static Input validateFile(Path file, OptionalLong expectedChecksum) {
+    if (!Files.isRegularFile(file)) {
+      throw new ConfigException(file + ": no such regular file");
+    }
+    try (RecordParser parser = new RecordParser(file)) {
+      while (parser.readPart() != null) {
+        // Reading a part validates it.
+      }
+      long checksum = ExportManifest.computeChecksum(file);
+      if (checksum != expectedChecksum.orElse(checksum)) {
+        throw new ConfigException(
+            file
+                + " has changed since the export; if that is intended, pass the files instead of their directory");
+      }
+      return new Input(file, checksum);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private WriteCounts importFile(Input input) {
+    Path progressFile = getProgressFile(input);
+    long doneLineCount = readProgress(progressFile);
+    options
+        .progress()
+        .accept("Importing %s from line %d".formatted(input.file(), doneLineCount + 1));
+    RecordWriter writer = new RecordWriter(client, options);
+    try (RecordParser parser = new RecordParser(input.file())) {
+      long saveNanos = System.nanoTime();
+      for (Change.Write part; (part = parser.readPart()) != null; ) {
+        if (parser.getLineNumber() <= doneLineCount) {
+          continue;
+        }
+        if (part.baseKey() == null && System.nanoTime() - saveNanos >= 0) {
+          var _ = saveProgress(writer, progressFile, parser.getLineNumber() - 1);
+          saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
+        }
+        writer.addPart(part);
+      }
+      return saveProgress(writer, progressFile, parser.getLineNumber());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static long readProgress(Path progressFile) {
+    try {
+      return Files.exists(progressFile)
+          ? Long.parseLong(TextFiles.readText(progressFile).strip())
+          : 0;
+    } catch (NumberFormatException invalid) {
+      throw new ConfigException(
+          progressFile + " is damaged; delete it to start from the first line", invalid);
+    }
+  }
+
+  private static WriteCounts saveProgress(RecordWriter writer, Path progressFile, long lineCount)
+      throws IOException {
+    WriteCounts counts = writer.flush();
+    TextFiles.replaceFile(progressFile, lineCount + "\n", TextFiles.OWNER_ONLY);
+    return counts;
+  }
+
+  /**
+   * The name changes with the cluster, the mode and the file's content, so only the same import
+   * resumes.
+   */
+  private Path getProgressFile(Input input) {
+    String identity =
+        List.of(
+                clusterId,
+                options.overwrites(),
+                input.file().toAbsolutePath().normalize(),
+                input.checksum())
+            .toString();
+    return progressDirectory.resolve(
+        "rejoindb-import-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)) + ".progress");
+  }
+}

@@ -1,0 +1,98 @@
+package io.rejoindb.cli.transfer;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.slots.OwnershipSurvey;
+import io.rejoindb.cli.backup.RestorePoint;
+import io.rejoindb.cli.backup.RestoredStore;
+import io.rejoindb.client.Command;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the selected records of a restore point into a live cluster.
+ *
+ * @param admin null to keep the live keys that the point lacks
+ */
+public record RecordRestore(
+    RejoinClient client,
+    @Nullable AdminClient admin,
+    RecordSelection selection,
+    RecordWriter.Options options,
+    Path workDirectory) {
+  private static final Duration SURVEY_TIMEOUT = Duration.ofMinutes(2);
+  private static final int SCAN_PAGE_SIZE = 500;
+
+  public WriteCounts restoreRecords(RestorePoint requestedPoint) throws IOException {
+    RestorePoint point = selection.alignPoint(requestedPoint);
+    options.progress().accept("Restoring from " + point.describeState());
+    return WriteCounts.sum(
+        Parallel.map(
+            selection.listGroups(point),
+            options.parallelism(),
+            group -> restoreGroup(point, group)));
+  }
+
+  private WriteCounts restoreGroup(RestorePoint point, GroupId group) {
+    try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
+      RecordWriter writer = new RecordWriter(client, options);
+      store.scanRecords(selection.getSlots(), selection.getPrefixBytes(), writer::addPart);
+      WriteCounts counts = writer.flush();
+      if (admin != null) {
+        // A scan can miss the keys of a slot that moves meanwhile.
+        List<SlotOwnership> scannedOwners = List.of();
+        List<SlotOwnership> owners = findLiveOwners(admin, store);
+        while (!owners.equals(scannedOwners)) {
+          owners.forEach(owner ->
+              deleteOtherKeys(owner.getOwnedSlots().ranges().getFirst().first(), store, writer));
+          counts = writer.flush();
+          scannedOwners = owners;
+          owners = findLiveOwners(admin, store);
+        }
+      }
+      options.progress().accept("Restored the records of group " + group);
+      return counts;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private List<SlotOwnership> findLiveOwners(AdminClient admin, RestoredStore store) {
+    return OwnershipSurvey.waitForOwners(
+        admin,
+        store.getOwnedSlots().intersect(selection.getSlots()),
+        new Poller(SURVEY_TIMEOUT, options.progress()));
+  }
+
+  /**
+   * Deletes the selected keys that the owner of {@code routingSlot} has and {@code store} lacks.
+   */
+  private void deleteOtherKeys(int routingSlot, RestoredStore store, RecordWriter writer) {
+    String pattern = selection.prefix().replaceAll("[*?\\[\\]\\\\]", "\\\\$0") + "*";
+    String cursor = "0";
+    do {
+      byte[][] arguments =
+          RecordWriter.encodeWords(
+              List.of("SCAN", cursor, "MATCH", pattern, "COUNT", SCAN_PAGE_SIZE));
+      List<Reply> page =
+          ((Reply.Array) client.execute(Command.read(arguments).withSlot(routingSlot))).elements();
+      cursor = ((Reply.Bulk) page.getFirst()).toText();
+      for (Reply element : ((Reply.Array) page.getLast()).elements()) {
+        byte[] key = ((Reply.Bulk) element).toBytes();
+        if (store.getOwnedSlots().contains(HashSlots.computeSlot(key)) && !store.containsKey(key)) {
+          writer.deleteKey(key);
+        }
+      }
+    } while (!cursor.equals("0"));
+  }
+}

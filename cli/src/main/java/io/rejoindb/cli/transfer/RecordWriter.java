@@ -1,0 +1,231 @@
+package io.rejoindb.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.cli.backup.RateLimiter;
+import io.rejoindb.client.Command;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.client.RejoinException;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.HashField;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes whole records to a live cluster, each atomically, pipelined and paced. One thread uses it.
+ */
+public final class RecordWriter {
+  private static final int MAX_PENDING_COUNT = 512;
+  private static final int MAX_PENDING_BYTES = 4 << 20;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int FIELD_OVERHEAD_BYTES = 64;
+
+  /** Each further unit of a request's size counts as one more record against the rate. */
+  private static final int RATE_UNIT_BYTES = 4 << 10;
+
+  private static final Duration STAGING_TIME_TO_LIVE = Duration.ofHours(1);
+
+  /**
+   * How records are written.
+   *
+   * @param parallelism how many files or groups are written at once, each at {@code
+   *     recordsPerSecond}
+   */
+  public record Options(
+      boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {}
+
+  private record PendingCall(
+      CompletableFuture<Reply> reply, long byteCount, Consumer<Reply> onReply) {}
+
+  private final RejoinClient client;
+  private final boolean overwrites;
+  private final RateLimiter limiter;
+  private final SequencedMap<ByteBuffer, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private long pendingBytes;
+  private long writtenCount;
+  private long keptCount;
+  private long deletedCount;
+
+  /** Held back until it is known whether another part follows. */
+  private Change.@Nullable Write lastPart;
+
+  private byte @Nullable [] stagingKey;
+
+  RecordWriter(RejoinClient client, Options options) {
+    this.client = client;
+    overwrites = options.overwrites();
+    limiter = new RateLimiter(options.recordsPerSecond());
+  }
+
+  /** Adds a record or, if it has a base, further fields of the previous hash. */
+  void addPart(Change.Write part) {
+    if (part.baseKey() == null) {
+      finishRecord();
+    } else {
+      stageFields((Change.HashWrite) requireNonNull(lastPart));
+    }
+    lastPart = part;
+  }
+
+  void deleteKey(byte[] key) {
+    submitCall(key, List.of("DEL", key), reply -> deletedCount += ((Reply.Int) reply).value());
+  }
+
+  /** Ends the last record, and waits until all are acknowledged. */
+  WriteCounts flush() {
+    finishRecord();
+    while (!pendingCalls.isEmpty()) {
+      waitForOldestCall();
+    }
+    return new WriteCounts(writtenCount, keptCount, deletedCount);
+  }
+
+  private void finishRecord() {
+    Change.Write record = lastPart;
+    if (record == null) {
+      return;
+    }
+    lastPart = null;
+    byte[] key = record.key();
+    List<Object> words = new ArrayList<>(List.of("RJ.TXN", key));
+    if (!overwrites) {
+      words.addAll(List.of("IF", key, "MISSING"));
+    }
+    switch (record) {
+      case Change.StringWrite string ->
+          words.addAll(List.of("DO", 3, "SET", key, string.computeValue(new byte[0])));
+      case Change.HashWrite hash when stagingKey == null && splitFields(hash).size() == 1 -> {
+        words.addAll(List.of("DO", 2, "DEL", key));
+        addFields(words, key, hash.fields());
+      }
+      case Change.HashWrite hash ->
+          words.addAll(List.of("DO", 3, "RENAME", stageFields(hash), key, "DO", 2, "PERSIST", key));
+    }
+    if (record.expiryTime() != 0) {
+      words.addAll(List.of("DO", 3, "PEXPIREAT", key, record.expiryTime()));
+    }
+    byte[] stagedKey = stagingKey;
+    stagingKey = null;
+    submitCall(
+        key,
+        words,
+        reply -> {
+          if (isApplied(reply)) {
+            writtenCount++;
+          } else {
+            keptCount++;
+            if (stagedKey != null) {
+              client.execute(Command.write(encodeWords(List.of("DEL", stagedKey))));
+            }
+          }
+        });
+  }
+
+  /**
+   * Collects a hash that is too large for one request under a temporary key, and returns that key.
+   */
+  private byte[] stageFields(Change.HashWrite part) {
+    for (List<HashField> batch : splitFields(part)) {
+      String condition = stagingKey == null ? "MISSING" : "EXISTS";
+      byte[] key =
+          stagingKey == null ? createStagingKey(HashSlots.computeSlot(part.key())) : stagingKey;
+      stagingKey = key;
+      List<Object> words = new ArrayList<>(List.of("RJ.TXN", key, "IF", key, condition));
+      addFields(words, key, batch);
+      words.addAll(List.of("DO", 3, "PEXPIRE", key, STAGING_TIME_TO_LIVE.toMillis()));
+      byte[][] arguments = encodeWords(words);
+      waitForRate(arguments);
+      if (!isApplied(client.execute(Command.write(arguments)))) {
+        throw new AdminException(
+            "the temporary key " + new String(key, UTF_8) + " was deleted; run the command again");
+      }
+    }
+    return requireNonNull(stagingKey);
+  }
+
+  private void submitCall(byte[] key, List<Object> words, Consumer<Reply> onReply) {
+    byte[][] arguments = encodeWords(words);
+    long byteCount = waitForRate(arguments);
+    // Concurrent calls take effect in any order, so a repeated key waits for its earlier call.
+    while (pendingCalls.size() >= MAX_PENDING_COUNT
+        || pendingBytes >= MAX_PENDING_BYTES
+        || pendingCalls.containsKey(ByteBuffer.wrap(key))) {
+      waitForOldestCall();
+    }
+    pendingCalls.put(
+        ByteBuffer.wrap(key),
+        new PendingCall(client.submit(Command.write(arguments)), byteCount, onReply));
+    pendingBytes += byteCount;
+  }
+
+  /** Returns the size of {@code arguments}. */
+  private long waitForRate(byte[][] arguments) {
+    long byteCount = Arrays.stream(arguments).mapToLong(argument -> argument.length).sum();
+    limiter.waitForUnits(1 + byteCount / RATE_UNIT_BYTES);
+    return byteCount;
+  }
+
+  private void waitForOldestCall() {
+    PendingCall call = requireNonNull(pendingCalls.pollFirstEntry()).getValue();
+    pendingBytes -= call.byteCount();
+    try {
+      call.onReply().accept(call.reply().join());
+    } catch (CompletionException failure) {
+      throw (RejoinException) requireNonNull(failure.getCause());
+    }
+  }
+
+  static byte[][] encodeWords(List<Object> words) {
+    return words.stream()
+        .map(word -> word instanceof byte[] bytes ? bytes : word.toString().getBytes(UTF_8))
+        .toArray(byte[][]::new);
+  }
+
+  private static void addFields(List<Object> words, byte[] key, List<HashField> fields) {
+    words.addAll(List.of("DO", 2 + 2 * fields.size(), "HSET", key));
+    fields.forEach(field -> words.addAll(List.of(field.name(), field.value())));
+  }
+
+  private static List<List<HashField>> splitFields(Change.HashWrite hash) {
+    List<List<HashField>> batches = new ArrayList<>();
+    long batchBytes = MAX_BATCH_BYTES;
+    for (HashField field : hash.fields()) {
+      if (batchBytes >= MAX_BATCH_BYTES) {
+        batches.add(new ArrayList<>());
+        batchBytes = 0;
+      }
+      batches.getLast().add(field);
+      batchBytes += FIELD_OVERHEAD_BYTES + field.name().length + field.value().length;
+    }
+    return batches;
+  }
+
+  private static byte[] createStagingKey(int slot) {
+    String tag =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(Integer::toString)
+            .filter(candidate -> HashSlots.computeSlot(candidate.getBytes(UTF_8)) == slot)
+            .findFirst()
+            .orElseThrow();
+    return ("rejoindb-import:" + UUID.randomUUID() + "{" + tag + "}").getBytes(UTF_8);
+  }
+
+  private static boolean isApplied(Reply transactionReply) {
+    return ((Reply.Array) transactionReply).elements().getFirst().equals(new Reply.Int(1));
+  }
+}

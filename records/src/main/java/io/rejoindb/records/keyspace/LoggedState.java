@@ -1,0 +1,51 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.records.store.EntryPayload;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the logged clock and the slot ownership from checkpoints and entries, for offline tools.
+ */
+public final class LoggedState {
+  private LoggedState() {}
+
+  public static long readClockMillis(RowReader rows) {
+    return KeyspaceMetadata.read(rows).clockMillis;
+  }
+
+  public static long readClockMillis(LocalDisk disk, String directory) throws IOException {
+    return KeyspaceMetadata.decode(RocksStoreFactory.readRow(disk, directory, RowKeys.METADATA))
+        .clockMillis;
+  }
+
+  /** Returns 0 if {@code entry} changes no record. */
+  public static long readClockMillis(LogEntry entry) {
+    return KeyspaceMetadata.decode(EntryPayload.findValue(entry, RowKeys.METADATA)).clockMillis;
+  }
+
+  /** Returns the ownership after {@code entry}, or null if it does not change it. */
+  public static @Nullable SlotOwnership findOwnership(LogEntry entry) {
+    return decodeOwnership(EntryPayload.findValue(entry, OwnershipRows.CONTENT_KEY));
+  }
+
+  /** Returns null if the checkpoint in {@code directory} still has its initial slots. */
+  public static @Nullable SlotOwnership findOwnership(LocalDisk disk, String directory)
+      throws IOException {
+    return decodeOwnership(RocksStoreFactory.readRow(disk, directory, OwnershipRows.CONTENT_KEY));
+  }
+
+  private static @Nullable SlotOwnership decodeOwnership(byte @Nullable [] row) {
+    return row == null
+        ? null
+        : Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership);
+  }
+}

@@ -1,0 +1,36 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.EntryCodec;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.port.EntryQueryResult.Failure;
+import io.rejoindb.server.transport.Purpose;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's reply on a {@link Purpose#LOG} connection.
+ *
+ * @param failure null if {@code entries} follow the requested position
+ * @param coveredMillis every write acknowledged before this time is in {@code entries} or precedes
+ *     them; 0 if further entries are waiting
+ */
+public record ArchiveReply(@Nullable Failure failure, List<LogEntry> entries, long coveredMillis) {
+  public static ArchiveReply ofFailure(Failure failure) {
+    return new ArchiveReply(failure, List.of(), 0);
+  }
+
+  static void write(Encoder out, ArchiveReply reply) {
+    out.writeNullable(reply.failure, Encoder::writeEnum);
+    EntryCodec.writeEntries(out, reply.entries);
+    out.writeLong(reply.coveredMillis);
+  }
+
+  static ArchiveReply read(Decoder in) {
+    return new ArchiveReply(
+        in.readNullable(_ -> in.readEnum(Failure.values())),
+        EntryCodec.readEntries(in),
+        in.readLong());
+  }
+}

@@ -1,0 +1,97 @@
+package io.rejoindb.server.volume;
+
+import io.netty.channel.Channel;
+import io.rejoindb.consensus.Replica;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.port.EntryQuery;
+import io.rejoindb.consensus.port.EntryQueryResult;
+import io.rejoindb.consensus.port.EntryQueryResult.Failure;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a leader's committed entries to archivers, with a thread for each connection. */
+public record LogServer(NodeHandle node, GroupId group) {
+  private static final Logger LOG = LoggerFactory.getLogger(LogServer.class);
+  private static final int MAX_REPLY_BYTES = 512 << 10;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  public void acceptChannel(Channel channel) {
+    FrameConnection connection = FrameConnection.attach(channel);
+    Thread.ofPlatform().name("log-server").daemon().start(() -> serveConnection(connection));
+  }
+
+  private void serveConnection(FrameConnection connection) {
+    try (connection) {
+      while (true) {
+        connection.send(
+            computeReply(connection.receive(ArchiveRequest::read, IDLE_TIMEOUT)),
+            ArchiveReply::write);
+      }
+    } catch (ImageUnavailableException | CompletionException failure) {
+      LOG.debug("closing a log connection: {}", failure.toString());
+    }
+  }
+
+  private ArchiveReply computeReply(ArchiveRequest request) {
+    ServingSession session = node.getView(group).session();
+    long timeMillis = node.getGroupClock().getCorrectedTime().toEpochMilli();
+    LogIndex readIndex = session == null ? null : confirmLeadership(session).orElse(null);
+    if (session == null || readIndex == null) {
+      return ArchiveReply.ofFailure(Failure.UNAVAILABLE);
+    }
+    EntryQuery query = new EntryQuery(request.historyId(), request.after(), MAX_REPLY_BYTES, 0);
+    EntryQueryResult result =
+        waitForCore((replica, callback) -> replica.queryEntries(session, query, callback));
+    return switch (result) {
+      case Failure failure -> ArchiveReply.ofFailure(failure);
+      case EntryQueryResult.Entries found ->
+          new ArchiveReply(
+              null,
+              found.entries(),
+              found.getLastPosition().index().isAtLeast(readIndex) ? timeMillis : 0);
+    };
+  }
+
+  private Optional<LogIndex> confirmLeadership(ServingSession session) {
+    return waitForCore((replica, callback) ->
+        replica.confirmRead(
+            session,
+            new ReadCallback() {
+              @Override
+              public void onConfirmed(LogIndex readIndex) {
+                callback.accept(Optional.of(readIndex));
+              }
+
+              @Override
+              public void onRejected() {
+                callback.accept(Optional.empty());
+              }
+            }));
+  }
+
+  /** A core that stops never calls back, which ends in a timeout. */
+  private <T> T waitForCore(BiConsumer<Replica, Consumer<T>> action) {
+    return node.callCore(
+            group,
+            replica -> {
+              CompletableFuture<T> result = new CompletableFuture<>();
+              action.accept(replica, result::complete);
+              return result;
+            })
+        .thenCompose(result -> result)
+        .orTimeout(ArchiveRequest.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+}
