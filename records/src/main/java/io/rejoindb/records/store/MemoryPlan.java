@@ -24,12 +24,12 @@ public record MemoryPlan(long memtableBytes, long blockCacheBytes, long rowCache
     return divideMemory(getProcessBytes(), Long.getLong("rejoindb.heapMib", 256) << 20);
   }
 
-  /** Leaves a tenth of the store's share for the page cache and for malloc's fragmentation. */
+  /** Leaves a sixth of the store's share for the page cache and for malloc's fragmentation. */
   static MemoryPlan divideMemory(long processBytes, long heapBytes) {
     long networkBufferBytes = heapBytes / 4;
     long storeBytes = processBytes - heapBytes - networkBufferBytes - RUNTIME_BYTES;
     long memtableBytes = Math.min(storeBytes / 4, WriteRateTuner.MAX_TOTAL_MEMTABLE_BYTES);
     return new MemoryPlan(
-        memtableBytes, storeBytes * 3 / 20, Math.min(storeBytes / 2, RowCache.MAX_CAPACITY_BYTES));
+        memtableBytes, storeBytes / 12, Math.min(storeBytes / 2, RowCache.MAX_CAPACITY_BYTES));
   }
 }

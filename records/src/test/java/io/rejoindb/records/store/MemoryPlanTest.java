@@ -11,7 +11,7 @@ class MemoryPlanTest extends RocksStoreFixture {
     MemoryPlan plan = MemoryPlan.divideMemory(2048L << 20, 512 << 20);
 
     assertThat(plan.memtableBytes() >> 20).isEqualTo(328);
-    assertThat(plan.blockCacheBytes() >> 20).isEqualTo(196);
+    assertThat(plan.blockCacheBytes() >> 20).isEqualTo(109);
     assertThat(plan.rowCacheBytes() >> 20).isEqualTo(656);
   }
 
