@@ -37,6 +37,18 @@ class SchedulingTest {
   }
 
   @Test
+  void smallWritePassesTheSingleLargeWritesOfManyConnections() {
+    replica.isCommitHeld = true;
+    for (int index = 0; index < 200; index++) {
+      replica.start("SET k" + index + " " + "x".repeat(100_000));
+    }
+    SteppedConnection small = replica.start("SETNX k199 small");
+
+    replica.releaseAll();
+    assertThat(small.getReplies()).containsExactly("1");
+  }
+
+  @Test
   void oneConnectionLeavesRoomInTheLogForOthers() {
     replica.isApplyHeld = true;
     String value = "x".repeat(100_000);

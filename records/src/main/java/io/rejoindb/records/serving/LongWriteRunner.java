@@ -205,7 +205,7 @@ final class LongWriteRunner {
 
   private void endAttempt(LongWrite write) {
     if (write.holdsLock()) {
-      queuesAwaitingLock.forEach(scheduler::resumeQueue);
+      queuesAwaitingLock.forEach(scheduler::resumeInTurn);
       queuesAwaitingLock.clear();
     }
     if (write.fork != null) {

@@ -153,10 +153,12 @@ final class RowFetcher {
     List<RowKey> keys = new ArrayList<>();
     for (Request request : requests.subList(1, requests.size())) {
       RowKey key = request.findFirstRecordKey();
-      if (key != null && !cachedRows.isInMemory(key)) {
+      if (key != null) {
         keys.add(key);
       }
     }
+    cachedRows.prefetchRows(keys);
+    keys.removeIf(cachedRows::isInMemory);
     int keysPerTask = Math.max(REQUESTS_PER_TASK, Math.ceilDiv(keys.size(), MAX_TASKS_PER_FETCH));
     return keys.stream()
         .gather(Gatherers.windowFixed(keysPerTask))

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * order. Only the executor's loop uses its state.
  */
 final class WriteQueue {
+  private static final int MIN_BACKLOG_COUNT = 16;
+  private static final int MIN_BACKLOG_BYTES = 32 << 10;
+
   /** Learns the result of some requests, on any thread. */
   interface Listener {
     void onResult(List<Request> requests, WriteResult result);
@@ -43,6 +46,18 @@ final class WriteQueue {
 
   boolean isEmpty() {
     return firstBatch.isEmpty();
+  }
+
+  /** Returns whether the queue has only a few small requests. */
+  boolean isLight() {
+    if (firstBatch.size() >= MIN_BACKLOG_COUNT || !laterBatches.isEmpty()) {
+      return false;
+    }
+    long sizeBytes = 0;
+    for (Request request : firstBatch) {
+      sizeBytes += request.getSizeBytes();
+    }
+    return sizeBytes < MIN_BACKLOG_BYTES;
   }
 
   Request getFirstRequest() {

@@ -17,8 +17,6 @@ final class WriteScheduler {
    */
   private static final long MAX_UNAPPLIED_WORK_BYTES = 4 << 20;
 
-  private static final int MIN_BACKLOG_COUNT = 16;
-
   private final SequencedSet<WriteQueue> nonEmptyQueues = new LinkedHashSet<>();
   private final SequencedSet<WriteQueue> newQueues = new LinkedHashSet<>();
   private final SequencedSet<WriteQueue> backloggedQueues = new LinkedHashSet<>();
@@ -36,7 +34,7 @@ final class WriteScheduler {
     if (nonEmptyQueues.add(queue)) {
 
       if (!tryThrottleQueue(queue)) {
-        (requests.size() < MIN_BACKLOG_COUNT ? newQueues : backloggedQueues).add(queue);
+        addReadyQueue(queue);
       }
       // Also for a throttled queue: only a pass finds out what has been applied.
       onReady.run();
@@ -46,6 +44,14 @@ final class WriteScheduler {
   /** Ends the wait of the first request of {@code queue}. */
   void resumeQueue(WriteQueue queue) {
     newQueues.add(queue);
+    onReady.run();
+  }
+
+  /**
+   * Like {@link #resumeQueue}, for one of many queues: only a light one goes ahead of the backlogs.
+   */
+  void resumeInTurn(WriteQueue queue) {
+    addReadyQueue(queue);
     onReady.run();
   }
 
@@ -105,5 +111,9 @@ final class WriteScheduler {
 
   private boolean tryThrottleQueue(WriteQueue queue) {
     return queue.unappliedWorkBytes >= MAX_UNAPPLIED_WORK_BYTES && throttledQueues.add(queue);
+  }
+
+  private void addReadyQueue(WriteQueue queue) {
+    (queue.isLight() ? newQueues : backloggedQueues).add(queue);
   }
 }
