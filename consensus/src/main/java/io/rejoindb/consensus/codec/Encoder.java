@@ -2,15 +2,25 @@ package io.rejoindb.consensus.codec;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes values to a buffer, or only counts their bytes. {@link Decoder} is its inverse. */
 public final class Encoder {
+  private static final int MIN_SHARED_ARRAY_BYTES = 64 << 10;
+
   private final @Nullable ByteBuffer buffer;
   private int byteCount;
+  private int sharedByteCount;
+
+  /** The output before {@link #partStart}, if large arrays are shared instead of copied. */
+  private @Nullable List<ByteBuffer> parts;
+
+  private int partStart;
   private PeerProtocol protocol = PeerProtocol.V1;
 
   private Encoder(@Nullable ByteBuffer buffer) {
@@ -34,6 +44,25 @@ public final class Encoder {
     ByteBuffer buffer = ByteBuffer.allocate(computeSize(value, writer));
     encode(value, writer, buffer);
     return buffer.array();
+  }
+
+  /** Returns the encoding of {@code value} in parts, which wrap its large arrays without a copy. */
+  static <T> List<ByteBuffer> encodeInParts(T value, BiConsumer<Encoder, T> writer) {
+    Encoder counter = new Encoder(null);
+    writer.accept(counter, value);
+    ByteBuffer buffer = ByteBuffer.allocate(counter.byteCount - counter.sharedByteCount);
+    List<ByteBuffer> parts = new ArrayList<>();
+    Encoder encoder = new Encoder(buffer);
+    encoder.parts = parts;
+    writer.accept(encoder, value);
+    parts.add(encoder.takePart(buffer));
+    return parts;
+  }
+
+  private ByteBuffer takePart(ByteBuffer output) {
+    ByteBuffer part = output.slice(partStart, output.position() - partStart);
+    partStart = output.position();
+    return part;
   }
 
   /** Writes {@code version}, and uses it for the values that follow. */
@@ -72,7 +101,12 @@ public final class Encoder {
   public void writeBytes(byte[] value) {
     writeInt(value.length);
     byteCount = Math.addExact(byteCount, value.length);
-    if (buffer != null) {
+    boolean isLarge = value.length >= MIN_SHARED_ARRAY_BYTES;
+    sharedByteCount += isLarge ? value.length : 0;
+    if (buffer != null && parts != null && isLarge) {
+      parts.add(takePart(buffer));
+      parts.add(ByteBuffer.wrap(value));
+    } else if (buffer != null) {
       buffer.put(value);
     }
   }

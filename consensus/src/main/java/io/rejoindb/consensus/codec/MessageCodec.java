@@ -38,6 +38,7 @@ import io.rejoindb.consensus.message.Message.VoteResponse;
 import io.rejoindb.consensus.message.Message.WitnessUpdate;
 import io.rejoindb.consensus.model.Latencies;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Encodes peer messages: the version, the envelope's fields, a type, and the message's fields. */
 public final class MessageCodec {
@@ -94,6 +95,11 @@ public final class MessageCodec {
   /** Writes {@code envelope} to {@code buffer}, without the fields that {@code protocol} lacks. */
   public static void encode(Envelope envelope, PeerProtocol protocol, ByteBuffer buffer) {
     Encoder.encode(envelope, (out, value) -> writeEnvelope(out, value, protocol), buffer);
+  }
+
+  /** Like {@link #encode}, but the parts wrap large payloads instead of copying them. */
+  public static List<ByteBuffer> encodeInParts(Envelope envelope, PeerProtocol protocol) {
+    return Encoder.encodeInParts(envelope, (out, value) -> writeEnvelope(out, value, protocol));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.rejoindb.server.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
@@ -9,6 +10,7 @@ import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.server.transport.WireFields;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -89,12 +91,22 @@ final class FrameCodec {
     };
   }
 
-  /** Copies entry payloads once, into the direct buffer that the socket is written from. */
+  /**
+   * Copies entry payloads once, into the direct buffer that the socket is written from, or leaves
+   * that to a {@link FrameSlicer}.
+   */
   private static ByteBuf encodeMessage(
       Frame.CoreMessage message, PeerProtocol protocol, ByteBufAllocator allocator) {
     int envelopeLength = MessageCodec.getEncodedSize(message.envelope(), protocol);
-    ByteBuf output = allocateFrame(allocator, CORE_MESSAGE, 2 * Integer.BYTES + envelopeLength);
+    boolean isSliced = envelopeLength > FrameSlicer.MAX_UNSLICED_BYTES;
+    ByteBuf output =
+        allocateFrame(allocator, CORE_MESSAGE, 2 * Integer.BYTES + (isSliced ? 0 : envelopeLength));
     output.writeInt(message.senderNumber()).writeInt(message.recipientNumber());
+    if (isSliced) {
+      ByteBuffer[] parts =
+          MessageCodec.encodeInParts(message.envelope(), protocol).toArray(ByteBuffer[]::new);
+      return Unpooled.wrappedBuffer(output, Unpooled.wrappedBuffer(parts));
+    }
     MessageCodec.encode(
         message.envelope(),
         protocol,

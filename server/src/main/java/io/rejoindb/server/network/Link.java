@@ -168,7 +168,7 @@ final class Link {
     connection.monitor().recordSentFrame();
     Channel channel = connection.channel();
     if (channel.isWritable() && protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
-      channel.write(FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
+      FrameSlicer.writeFrame(channel, FrameCodec.encode(frame, protocol, channel.alloc()));
       flushPending = true;
     }
   }

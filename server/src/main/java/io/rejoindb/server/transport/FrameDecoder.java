@@ -10,6 +10,11 @@ import java.util.List;
 final class FrameDecoder extends ByteToMessageDecoder {
   static final int MAX_HANDSHAKE_FRAME_LENGTH = 2048;
 
+  private static final int MIN_PREALLOCATED_LENGTH = 1 << 20;
+
+  /** The read that ends a frame may hold this much of the next ones. */
+  private static final int NEXT_READ_BYTES = 64 << 10;
+
   private int maxFrameLength = MAX_HANDSHAKE_FRAME_LENGTH;
 
   void setMaxFrameLength(int maxFrameLength) {
@@ -45,6 +50,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
     if (input.readableBytes() >= Integer.BYTES + frameLength) {
       frames.add(input.skipBytes(Integer.BYTES).readRetainedSlice((int) frameLength));
+    } else if (frameLength >= MIN_PREALLOCATED_LENGTH
+        && input.refCnt() == 1
+        && !input.isReadOnly()) {
+      // Growing in steps would touch three times as much new memory.
+      input.ensureWritable(
+          Integer.BYTES + (int) frameLength - input.readableBytes() + NEXT_READ_BYTES, false);
     }
   }
 }
