@@ -17,8 +17,16 @@ class RequestSamplerTest {
 
   @Test
   void samplesDenselyAndThenSparsely() {
-    assertThat(countSamples("GET a", 20)).isEqualTo(20_000);
+    assertThat(countSamples("GET a", 4)).isEqualTo(4_000);
     assertThat(countSamples("GET a", 20)).isEqualTo(1_000);
+  }
+
+  @Test
+  void samplesNothingBeforeItsStart() {
+    nowNanos = -TimeUnit.SECONDS.toNanos(1);
+
+    assertThat(countSamples("GET a", 1)).isZero();
+    assertThat(countSamples("GET a", 1)).isEqualTo(1_000);
   }
 
   @Test

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 public final class RequestSampler {
   static final int BURST_UNIT_COUNT = 20;
 
-  /** The JVM has compiled a method at its highest tier after at most 15,000 invocations. */
-  static final int DENSE_BURST_COUNT = 1_000;
+  /** Enough for the JVM's first compiler. More gains a new leader little (journal/warm-standby.md). */
+  static final int DENSE_BURST_COUNT = 200;
 
   private static final long DENSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long SPARSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
