@@ -48,19 +48,28 @@ class SliceScriptTest {
 
   /** Declares a fault on every server, from just before the first leader change. */
   private void verifyFaultReport(JsonObject report, Path outputDirectory) throws Exception {
-    double time = report.getAsJsonArray("leader_changes").get(0).getAsJsonObject().get("time").getAsDouble();
+    double time =
+        report.getAsJsonArray("leader_changes").get(0).getAsJsonObject().get("time").getAsDouble();
     Path faultFile = clusters.createDirectory().resolve("faults");
     Files.write(
         faultFile,
-        Stream.of(1, 2, 3).map(number -> "%s %s 127.0.0.%d restart".formatted(time - 0.1, time + 10, number)).toList());
+        Stream.of(1, 2, 3)
+            .map(number -> "%s %s 127.0.0.%d restart".formatted(time - 0.1, time + 10, number))
+            .toList());
 
     String output = runScript(0, "report --json", "--faults=" + faultFile, outputDirectory);
 
-    assertThat(JsonParser.parseString(output).getAsJsonArray().get(0).getAsJsonObject().getAsJsonArray("faults"))
+    assertThat(
+            JsonParser.parseString(output)
+                .getAsJsonArray()
+                .get(0)
+                .getAsJsonObject()
+                .getAsJsonArray("faults"))
         .map(fault -> fault.getAsJsonObject())
         .allMatch(fault -> fault.get("election_seconds").getAsDouble() == 0.1)
         // On a slow machine, the change can come after the last write.
-        .allMatch(fault -> !fault.get("max_ms").isJsonNull() || !fault.get("steady_p99_ms").isJsonNull())
+        .allMatch(
+            fault -> !fault.get("max_ms").isJsonNull() || !fault.get("steady_p99_ms").isJsonNull())
         .map(fault -> fault.get("role").getAsString())
         .containsExactlyInAnyOrder("leader", "follower", "follower");
   }

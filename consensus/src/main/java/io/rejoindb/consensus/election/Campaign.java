@@ -53,6 +53,7 @@ public final class Campaign {
 
   private final Set<MemberName> refusals = new HashSet<>();
   private final Timer retryTimer;
+  private final Timer handoverRequestTimer;
   private int attemptCount;
   private boolean wasLastLeader;
 
@@ -72,6 +73,7 @@ public final class Campaign {
     this.timers = timers;
     this.staggerTimer = timers.createTimer();
     this.retryTimer = timers.createTimer();
+    this.handoverRequestTimer = timers.createTimer();
     this.peers = peers;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
@@ -101,6 +103,21 @@ public final class Campaign {
       attemptCount++;
       preVotes = new HashSet<>(Set.of(state.getName()));
       messenger.broadcast(createPreVoteRequest());
+    }
+  }
+
+  /**
+   * Asks a degraded leader to hand over, if this is its standby. The request is a pre-vote that
+   * goes to nobody else. A campaign would often fail, because the leader's entries reach the voters
+   * first.
+   */
+  public void requestHandover() {
+    Peer leader = leaderContact.findLeader();
+    if (leader != null
+        && leaderContact.isStandby(state.getSelf())
+        && !handoverRequestTimer.isRunning()) {
+      handoverRequestTimer.start(timing.electionTimeout());
+      messenger.send(leader, createPreVoteRequest());
     }
   }
 

@@ -47,6 +47,7 @@ public final class LeaderHealth {
   /** Each needless replacement moves this a hold-down time into the future. */
   private long holdDownEndTime = Timers.MIN_TIME;
 
+  private long requestEndTime = Timers.MIN_TIME;
   private long toleratedLatency;
   private long toleranceEndTime;
   private long exceededSinceTime = Timers.NEVER;
@@ -76,9 +77,16 @@ public final class LeaderHealth {
     return replacementTimes.containsKey(peer);
   }
 
+  /** The standby's delay has passed. It is shorter if that process saw fewer needless changes. */
+  public void recordHandoverRequest() {
+    requestEndTime = timers.now() + timing.electionTimeout();
+    timers.requestTick();
+  }
+
   /** Returns why the leader should hand over now, or null. */
   public @Nullable String findHandoverReason() {
-    return leader != null && isHandoverDue(0)
+    boolean requested = isLeaderDegraded() && !timers.isDue(requestEndTime);
+    return leader != null && (requested || isHandoverDue(0))
         ? "the leader is degraded: " + monitor.findDegradedReason(leader)
         : null;
   }

@@ -189,6 +189,9 @@ public final class DataMember implements MemberBehavior {
   @Override
   public void onVoteGranted(Peer candidate, Message.VoteRequest request) {
     campaign.onVoteGranted(candidate, request);
+    if (leadership.isLeading()) {
+      leaderHealth.recordHandoverRequest();
+    }
   }
 
   @Override
@@ -210,6 +213,9 @@ public final class DataMember implements MemberBehavior {
     peerLogs.tick();
     health.tick();
     leaderHealth.tick();
+    if (leaderHealth.findHandoverReason() != null) {
+      campaign.requestHandover();
+    }
     campaign.tick();
     coordinator.tick();
     leadership.tick();

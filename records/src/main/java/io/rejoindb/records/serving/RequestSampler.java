@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 public final class RequestSampler {
   static final int BURST_UNIT_COUNT = 20;
 
-  /** Enough for the JVM's first compiler. More gains a new leader little (journal/warm-standby.md). */
+  /**
+   * Enough for the JVM's first compiler. More gains a new leader little (journal/warm-standby.md).
+   */
   static final int DENSE_BURST_COUNT = 200;
 
   private static final long DENSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

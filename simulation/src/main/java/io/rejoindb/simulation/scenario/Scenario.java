@@ -64,6 +64,7 @@ public enum Scenario {
   FLUSH_STORE_AHEAD_OF_LOG(3, 0, SlowLeaderScenarios::flushStoreAheadOfLog),
   DELAY_LEADER(5, 1, SlowLeaderScenarios::delayLeader),
   DELAY_LEADER_THAT_CANNOT_HAND_OVER(3, 1, SlowLeaderScenarios::delayLeaderThatCannotHandOver),
+  DELAY_LEADER_AFTER_NEEDLESS_CHANGE(5, 1, SlowLeaderScenarios::delayLeaderAfterNeedlessChange),
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),

@@ -7,8 +7,13 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.Counters;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.network.Links;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Traces with a leader that is slow or silent. */
 final class SlowLeaderScenarios {
@@ -44,6 +49,45 @@ final class SlowLeaderScenarios {
   static void delayLeaderThatCannotHandOver(Script script) {
     script.dropMessages((_, _, message) -> message instanceof Message.TimeoutNow);
     requireReplacementOfDelayedLeader(script, ReplicaEvent.Kind.ELECTION_STARTED);
+  }
+
+  /**
+   * The leader has seen a needless change, and so waits longer than A, which has restarted since.
+   */
+  static void delayLeaderAfterNeedlessChange(Script script) {
+    Cluster cluster = script.getGroup().cluster();
+    EventLoop loop = script.getGroup().environment().loop();
+    Links links = cluster.getNetwork().getLinks();
+    long settleTime = 50 * cluster.getSettings().timing().electionTimeout();
+    delayLeader(script);
+    links.setSendDelay(script.listProcesses("A").getFirst().getAddress(), 0);
+    loop.runFor(settleTime);
+    script.cutPower("A");
+    script.restart("A");
+    loop.runFor(settleTime);
+    CoreHost leader = cluster.listServingCores().getFirst();
+    Counters counters = script.getGroup().environment().counters();
+    long transferCount = counters.getCount(ReplicaEvent.Kind.TRANSFER_STARTED);
+
+    // A pre-vote that goes to anyone but the leader belongs to a campaign.
+    AtomicBoolean hasCampaigned = new AtomicBoolean();
+    script.dropMessages((_, recipient, message) -> {
+      if (message instanceof Message.VoteRequest request
+          && request.preVote()
+          && !recipient.equals(leader.getIdentity().self())) {
+        hasCampaigned.set(true);
+      }
+      return false;
+    });
+
+    links.setSendDelay(leader.getProcess().getAddress(), 25 * MILLISECOND);
+    loop.runFor(settleTime);
+
+    script.check(
+        "the leader hands over",
+        counters.getCount(ReplicaEvent.Kind.TRANSFER_STARTED) > transferCount);
+    script.check("nobody campaigns against it", !hasCampaigned.get());
+    script.requireWrite();
   }
 
   /** Only the standby hears nothing from the leader. */

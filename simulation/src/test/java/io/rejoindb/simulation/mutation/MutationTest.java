@@ -67,6 +67,7 @@ class MutationTest {
     "DECLARE_REFUSING_MEMBER_LOST, consensus.recovery.LossDeclarations, other.report().representsMember(), true",
     "DELAY_LEADER, consensus.leader.Leader, handover.getSelector().findHandoverReason(), null",
     "DELAY_LEADER_THAT_CANNOT_HAND_OVER, consensus.election.Ballot, isLeaderDegraded.getAsBoolean(), false",
+    "DELAY_LEADER_AFTER_NEEDLESS_CHANGE, consensus.member.DataMember, campaign.requestHandover();, ''",
     "CUT_OFF_STANDBY, consensus.state.LeaderContact, && timers.isDue(lastContactTime + minSilence), ''",
   })
   void scenarioFailsWithoutRefinement(
