@@ -22,3 +22,25 @@ unused, and never let a consumer slow the writes. The options below were weighed
 - `ChangeFeedTest` fails on the order of versions if the client does not delay an acquire.
 - Wrong guess: that a batch could share the limit of a read, an eighth of the heap. An `MSET` of 65,000 keys then stopped the feed of a 256 MiB heap for good.
   A batch now takes the budget's overdraft without that limit.
+
+## Measurements
+
+One group of five, the generator and the consumer on one idle 32-core AMD EPYC VM, at b183a38. Three short runs each, alternating.
+The lag starts at a transaction's execution, so it includes the commit.
+
+```sh
+benchmarks/change-feed.sh 0 6 --concurrency 512 --read-share 0 --keys-per-group 20000   # and with 1 consumer
+benchmarks/change-feed.sh 1 12 --scenario rolling-restart-hot
+```
+
+| Run | Writes/s | CPU per write, µs | Lag p50, ms | Lag p99, ms |
+| --- | --- | --- | --- | --- |
+| Top throughput, no consumer | 55,427, 48,704, 54,430 | 191, 205, 182 | | |
+| Top throughput, one consumer | 45,032, 54,353, 54,022 | 211, 193, 186 | 23, 15, 13 | 169, 30, 26 |
+| Roll at 5,000 writes/s and 20,000 reads/s, three leader changes in 16 s | | | 7, 7, 7 | 50, 52, 34 |
+
+The medians of the throughput differ by 1%, well within the spread. In the first pair of runs with a consumer, the VM's CPUs waited 16 s for the host's.
+The roll's lag is at its target of 50 ms, and one run misses it; the write p99 was 20, 14 and 11 ms. An untested guess at the cause: feed requests are
+not mirrored, so each new leader decodes with cold code. On an overloaded machine, a consumer at top throughput fell up to 1.4 s behind.
+
+The cost of the unused feed was not measured. It is two checks of an empty queue in each pass of the core, and a few null checks for each request.
