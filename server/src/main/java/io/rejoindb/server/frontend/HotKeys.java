@@ -1,7 +1,6 @@
 package io.rejoindb.server.frontend;
 
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,15 +26,20 @@ final class HotKeys {
   }
 
   private static final class Counter {
-    /** Includes the priority of the counter that this one evicted. */
-    long priority;
 
+    int index;
     long requestCount;
     int sampleCount;
   }
 
   private Map<ByteBuffer, Counter> current = new LinkedHashMap<>();
   private Map<ByteBuffer, Counter> previous = Map.of();
+
+  // The counters of the current window, in arrays so that an eviction reads few cache lines. A
+  // priority includes that of the counter which this one evicted.
+  private final ByteBuffer[] keys = new ByteBuffer[MAX_KEY_COUNT];
+  private final long[] priorities = new long[MAX_KEY_COUNT];
+
   private long windowIndex = Long.MIN_VALUE;
 
   synchronized void addSample(byte[] key, int weight, long nowNanos) {
@@ -44,15 +48,16 @@ final class HotKeys {
     if (counter == null) {
       counter = new Counter();
       if (current.size() == MAX_KEY_COUNT) {
-        var evicted =
-            Collections.min(
-                current.entrySet(), Comparator.comparingLong(entry -> entry.getValue().priority));
-        counter.priority = evicted.getValue().priority;
-        current.remove(evicted.getKey());
+        counter.index = findLowestPriorityIndex();
+        current.remove(keys[counter.index]);
+      } else {
+        counter.index = current.size();
+        priorities[counter.index] = 0;
       }
-      current.put(ByteBuffer.wrap(key), counter);
+      keys[counter.index] = ByteBuffer.wrap(key);
+      current.put(keys[counter.index], counter);
     }
-    counter.priority += weight;
+    priorities[counter.index] += weight;
     counter.requestCount += weight;
     counter.sampleCount++;
   }
@@ -77,5 +82,13 @@ final class HotKeys {
       current = new LinkedHashMap<>();
       windowIndex = index;
     }
+  }
+
+  private int findLowestPriorityIndex() {
+    int lowestIndex = 0;
+    for (int index = 1; index < MAX_KEY_COUNT; index++) {
+      lowestIndex = priorities[index] < priorities[lowestIndex] ? index : lowestIndex;
+    }
+    return lowestIndex;
   }
 }
