@@ -68,3 +68,20 @@ its unanswered commands on a new connection passes the refusal, since the server
 
 The simulated client must tell this closure from a needless one. Its first rule, a refusal that took 500 ms to arrive, was wrong in two of the six seeds:
 errors are also released while a request is half received. It now requires that its writes have been refused for that long.
+
+## Slots that return
+
+A redirection to another group covers only its slot, and the connection goes on with the others. A shared connection therefore never paused, and
+the redirection never ended. When the slot came back, at any later time, ioredis and node-redis stalled for 540 to 690 ms and lost their connection, and node-redis
+failed six commands. Lettuce with eight synchronous callers, Jedis and redis-py saw no error.
+
+| The redirection ends | Verdict |
+| --- | --- |
+| When the client answers an `ASK` to the same process | It proves that the client has read the `MOVED`. But a pool may answer on another connection, and a pipeline API may not answer at all. |
+| After 100 ms without a write to a moved slot | Writes to other slots easily separate two writes of one long pipeline by that much |
+| **After 2 s without one** | Chosen. A hole needs a pipeline that lasts longer, omits all moved slots meanwhile, and sees its slot return. |
+
+Only the last was built.
+
+The connection also kept only the slots of its latest pipeline. A write that was held across a pause lost its redirection when a later write was redirected,
+and was executed. Each request now keeps the redirections of its own pipeline.

@@ -65,6 +65,7 @@ public final class Request {
   private int keySlot;
 
   private @Nullable RequestSequence sequence;
+  private @Nullable PipelineRedirections redirections;
   private long number;
 
   // Written by the thread that executes the request, before it hands the request back.
@@ -208,20 +209,22 @@ public final class Request {
 
   /** Returns the reply for a write that may be in one pipeline with a redirected one, or null. */
   @Nullable Reply findEarlierRedirection() {
-    return isWrite && sequence != null ? sequence.findRedirection(number, keySlot) : null;
+    return isWrite && sequence != null
+        ? sequence.findRedirection(requireNonNull(redirections), number, keySlot)
+        : null;
   }
 
   /** Keeps this process from executing the later writes of the request's pipeline. */
   void markRedirected(IntFunction<Reply> replyForSlot) {
     if (isWrite && sequence != null) {
-      sequence.markRedirected(replyForSlot);
+      sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
     }
   }
 
   /** Like {@link #markRedirected}, for the writes to the request's slot alone. */
   void markSlotRedirected(IntFunction<Reply> replyForSlot) {
     if (isWrite && sequence != null) {
-      sequence.markSlotRedirected(number, keySlot, replyForSlot);
+      sequence.markRedirected(requireNonNull(redirections), keySlot, replyForSlot);
     }
   }
 
@@ -252,8 +255,13 @@ public final class Request {
     reservation.release();
   }
 
-  void attach(RequestSequence owner, long sequenceNumber, ReplyResources replyResources) {
+  void attach(
+      RequestSequence owner,
+      long sequenceNumber,
+      PipelineRedirections pipelineRedirections,
+      ReplyResources replyResources) {
     sequence = owner;
+    redirections = pipelineRedirections;
     number = sequenceNumber;
     resources = replyResources;
   }

@@ -3,7 +3,6 @@ package io.rejoindb.records.serving;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryAccount;
 import io.rejoindb.resp.Reply;
-import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +26,10 @@ public final class RequestSequence {
   /** The last request that an ended refusal covers. Those before that refusal are all done. */
   private volatile long lastCoveredNumber;
 
-  /** The reply, by slot, that the latest redirected write got. */
-  private @Nullable IntFunction<Reply> redirection;
+  /** Those of the pipeline that is arriving. Each request keeps those of its own. */
+  private PipelineRedirections redirections = new PipelineRedirections();
 
-  /** The last request that may be in one pipeline with that write, or {@code NONE} until known. */
-  private long redirectionEndNumber;
-
-  /**
-   * The slots whose writes were redirected to other groups, or null if all writes were redirected.
-   */
-  private @Nullable BitSet redirectedSlots;
-
+  private long slotRedirectionCount;
   private volatile boolean isRefusalARedirection;
 
   /** The replies of the requests are reserved from {@code replyAccount}. */
@@ -63,7 +55,10 @@ public final class RequestSequence {
   /** Appends {@code request}, once, before it is first submitted. Returns its number. */
   public long addRequest(Request request) {
     request.attach(
-        this, ++lastNumber, new ReplyResources(replyAccount.createReservation(), maxReplyBytes));
+        this,
+        ++lastNumber,
+        redirections,
+        new ReplyResources(replyAccount.createReservation(), maxReplyBytes));
     return lastNumber;
   }
 
@@ -73,9 +68,9 @@ public final class RequestSequence {
     return lastNumber;
   }
 
-  /** Appends a write that was redirected to another group before it became a request. */
+  /** Records a write that was redirected to another group before it became a request. */
   public void addSlotRedirection(int slot, IntFunction<Reply> replyForSlot) {
-    markSlotRedirected(++lastNumber, slot, replyForSlot);
+    markRedirected(redirections, slot, replyForSlot);
   }
 
   public boolean hasOpenRefusal() {
@@ -96,43 +91,39 @@ public final class RequestSequence {
 
   /** Returns whether the pipeline of a redirected write may still be arriving. */
   public boolean isRedirectionOpen() {
-    return redirectionEndNumber == NONE;
+    return !redirections.isEmpty();
+  }
+
+  /** Returns whether that pipeline was redirected to another leader of this group. */
+  public boolean areAllSlotsRedirected() {
+    return redirections.coversAllSlots();
+  }
+
+  /** Returns how many writes were redirected to other groups. */
+  public long getSlotRedirectionCount() {
+    return slotRedirectionCount;
   }
 
   /** Declares that writes added from now on are in no pipeline with a redirected one. */
   public void endRedirection() {
-    redirectionEndNumber = Math.min(redirectionEndNumber, lastNumber);
+    redirections = redirections.startNextPipeline();
   }
 
-  void markRedirected(IntFunction<Reply> replyForSlot) {
+  /** See {@link PipelineRedirections#addSlot}. */
+  void markRedirected(PipelineRedirections pipeline, int slot, IntFunction<Reply> replyForSlot) {
     if (!hasIndependentWrites) {
-      redirection = replyForSlot;
-      redirectedSlots = null;
-      redirectionEndNumber = NONE;
-    }
-  }
-
-  void markSlotRedirected(long number, int slot, IntFunction<Reply> replyForSlot) {
-    BitSet slots =
-        redirection == null || number > redirectionEndNumber ? new BitSet() : redirectedSlots;
-    if (slots != null) {
-      markRedirected(replyForSlot);
-      slots.set(slot);
-      redirectedSlots = slots;
+      pipeline.addSlot(slot, replyForSlot);
+      slotRedirectionCount += slot == Request.NO_SLOT ? 0 : 1;
     }
   }
 
   /** Returns the reply for the write with {@code number}, or null if it follows no redirection. */
-  @Nullable Reply findRedirection(long number, int slot) {
+  @Nullable Reply findRedirection(PipelineRedirections pipeline, long number, int slot) {
     // A client repeats a redirected write by itself, which must not pass another kind of refusal.
-    return redirection == null
-            || number > redirectionEndNumber
-            || (findRefusal(number) != null
-                ? !isRefusalARedirection
-                : redirectedSlots != null
-                    && (slot == Request.NO_SLOT || !redirectedSlots.get(slot)))
-        ? null
-        : redirection.apply(slot);
+    return !pipeline.isEmpty()
+            && (findRefusal(number) != null ? isRefusalARedirection : pipeline.coversSlot(slot))
+        ? pipeline.findReply(slot)
+        : null;
   }
 
   /** Lets the deferred requests be executed. No request may be in flight. */

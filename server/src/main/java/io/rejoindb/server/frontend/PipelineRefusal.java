@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * write is known to be outside the pipeline, so the connection ends with the refusal.
  *
  * <p>A redirection is sent at once, and the same checks find the end of its pipeline. A refusal
- * starts only if this process would execute a write before that end.
+ * starts only if this process would execute a write before that end. The writes to moved slots are
+ * a pipeline of their own, because a shared connection goes on with its other slots for ever.
  */
 final class PipelineRefusal {
   /**
@@ -28,6 +29,9 @@ final class PipelineRefusal {
   /** A connection that many callers share never pauses, but is often between two requests. */
   private static final int MAX_BOUNDARY_CHECK_COUNT = 50;
 
+  /** Longer than a pause, since writes to other slots can separate those of one pipeline. */
+  private static final int MOVED_SLOTS_PAUSE_CHECK_COUNT = 200;
+
   private final Channel channel;
   private final ClientState client;
   private final RequestSequence sequence;
@@ -37,6 +41,8 @@ final class PipelineRefusal {
   private @Nullable ScheduledFuture<?> scheduledCheck;
   private int silentCheckCount;
   private int boundaryCheckCount;
+  private int movedSlotsSilentCheckCount;
+  private long lastSlotRedirectionCount;
 
   /** {@code onChange} runs after each check, and must call {@link #scheduleCheck}. */
   PipelineRefusal(Channel channel, ClientState client, RequestReader reader, Runnable onChange) {
@@ -100,11 +106,19 @@ final class PipelineRefusal {
     silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
     boundaryCheckCount += isAtBoundary ? 1 : 0;
     boolean hasPaused = isAtBoundary && silentCheckCount >= PAUSE_CHECK_COUNT;
+    movedSlotsSilentCheckCount =
+        sequence.areAllSlotsRedirected()
+                || sequence.getSlotRedirectionCount() != lastSlotRedirectionCount
+            ? 0
+            : movedSlotsSilentCheckCount + 1;
+    lastSlotRedirectionCount = sequence.getSlotRedirectionCount();
+    boolean haveMovedSlotsPaused =
+        isAtBoundary && movedSlotsSilentCheckCount >= MOVED_SLOTS_PAUSE_CHECK_COUNT;
     if (isActive && (hasPaused || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
       client.isQuitting |= !hasPaused;
       isActive = false;
       sequence.endRefusal();
-    } else if (hasPaused) {
+    } else if (!isActive && (hasPaused || haveMovedSlotsPaused)) {
       sequence.endRedirection();
     }
     onChange.run();

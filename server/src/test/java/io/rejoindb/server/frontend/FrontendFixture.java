@@ -41,7 +41,7 @@ final class FrontendFixture implements AutoCloseable {
 
   private final EventLoop coreLoop = Channels.createEventLoop("core");
   private final Map<MemberName, Address> addresses;
-  private final Topology topology;
+  final Topology topology;
   private final InetSocketAddress socketAddress;
   private final List<RespSocket> sockets = new ArrayList<>();
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.IOException;
 import java.net.SocketException;
@@ -111,6 +113,32 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
+  void slotThatArrivesDuringItsPipelineIsRedirected() throws Exception {
+    startLeader();
+    client.sendRaw("SET a 1\r\nSET a");
+    assertThat(client.receive()).startsWith("-MOVED");
+
+    acquireAllSlots();
+    client.sendRaw(" 2\r\n");
+
+    assertThat(client.receive()).startsWith("-MOVED");
+  }
+
+  @Test
+  void busyConnectionWritesToASlotThatArrivesLongAfterItsRedirection() throws Exception {
+    startLeader();
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    for (int count = 0; count < 250; count++) {
+      assertThat(client.call("SET b 1")).isEqualTo("OK");
+      Thread.sleep(12);
+    }
+
+    acquireAllSlots();
+
+    assertThat(client.call("SET a 2")).isEqualTo("OK");
+  }
+
+  @Test
   void independentWritesPassARedirection() throws IOException {
     redirectWriteAndBecomeLeader("CLIENT CAPA independent-writes");
 
@@ -165,6 +193,11 @@ class PipelineRefusalTest extends FrontendTestBase {
     assumeNoPauseSince(startNanos);
     server.setLeader("orders-0-0");
     server.replica.startServing();
+  }
+
+  private void acquireAllSlots() {
+    server.topology.setOwnership(
+        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ALL, 1, null));
   }
 
   private static List<String> listCodes(List<String> replies) {

@@ -1,0 +1,50 @@
+package io.rejoindb.records.serving;
+
+import io.rejoindb.resp.Reply;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The slots whose writes one pipeline must not execute. Confined to the connection's thread. */
+final class PipelineRedirections {
+  private final BitSet slots = new BitSet(0);
+  private boolean coversAllSlots;
+
+  /** The reply, by slot, that the latest redirected write got. */
+  private @Nullable IntFunction<Reply> replyForSlot;
+
+  private @Nullable PipelineRedirections next;
+
+  boolean isEmpty() {
+    return replyForSlot == null;
+  }
+
+  boolean coversAllSlots() {
+    return coversAllSlots;
+  }
+
+  boolean coversSlot(int slot) {
+    return coversAllSlots || (slot != Request.NO_SLOT && slots.get(slot));
+  }
+
+  @Nullable Reply findReply(int slot) {
+    return replyForSlot == null ? null : replyForSlot.apply(slot);
+  }
+
+  /** Adds {@code slot}, or with {@link Request#NO_SLOT} all slots, also to the later pipelines. */
+  void addSlot(int slot, IntFunction<Reply> reply) {
+    for (PipelineRedirections each = this; each != null; each = each.next) {
+      each.replyForSlot = reply;
+      if (slot == Request.NO_SLOT) {
+        each.coversAllSlots = true;
+      } else {
+        each.slots.set(slot);
+      }
+    }
+  }
+
+  PipelineRedirections startNextPipeline() {
+    next = new PipelineRedirections();
+    return next;
+  }
+}
