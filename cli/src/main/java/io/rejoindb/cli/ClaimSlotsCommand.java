@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
@@ -46,6 +47,9 @@ final class ClaimSlotsCommand implements Callable<Integer> {
   public Integer call() {
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
+    if (lostGroups.contains(group)) {
+      throw new ConfigException("--lost-group must differ from --group, but both are " + group);
+    }
     RequestResult result =
         SlotClaims.sendClaim(client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
     if (!result.accepted()) {

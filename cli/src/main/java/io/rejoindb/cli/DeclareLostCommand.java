@@ -62,7 +62,7 @@ final class DeclareLostCommand implements Callable<Integer> {
   private ClusterStatus waitForRecovery(AdminClient client, List<GroupId> groups) {
     try {
       return client.waitUntil(
-          groups, GroupStatus::available, report.createPoller(RECOVERY_TIMEOUT));
+          groups, GroupStatus::hasLeader, report.createPoller(RECOVERY_TIMEOUT));
     } catch (AdminException timeout) {
       return client.getStatus(groups);
     }

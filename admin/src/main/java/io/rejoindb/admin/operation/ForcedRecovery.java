@@ -42,7 +42,7 @@ public final class ForcedRecovery {
   }
 
   /**
-   * Recovers each of {@code groups}, which may lose acknowledged writes, and waits until it serves.
+   * Recovers each of {@code groups}, which may lose acknowledged writes, and waits for its leader.
    *
    * @throws AdminException at the first failure, with the outcomes of the groups before it
    */
@@ -74,7 +74,7 @@ public final class ForcedRecovery {
       RequestResult result =
           client.send(source.observation(), group, new AdminAction.ForceRecover(true));
       if (result.accepted()) {
-        client.waitUntil(List.of(group), GroupStatus::available, poller);
+        client.waitUntil(List.of(group), GroupStatus::hasLeader, poller);
         return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
                 .formatted(group, source.name(), source.report().lastPosition().index())
             + describeMissingLogs(view);

@@ -35,7 +35,7 @@ public final class MemberReplacer {
       GroupStatus status = GroupAnalysis.analyze(view);
       boolean hasOldSeat = status.findMember(oldName).isPresent();
       boolean hasNewSeat = status.findMember(newName).isPresent();
-      if (!status.available()) {
+      if (!status.hasLeader()) {
         poller.waitFor("a leader. " + StatusText.formatProblem(status));
       } else if (hasOldSeat == hasNewSeat) {
         throw new AdminException(

@@ -117,7 +117,7 @@ public final class RollingRestart {
         groups,
         name::equals,
         group ->
-            group.available()
+            group.hasLeader()
                 && group.isProvenVoter(name)
                 && getGeneration(group, name) > requireNonNull(previousGenerations.get(group.id())),
         new Poller(stepTimeout, line -> progress.accept(name + " has not rejoined yet. " + line)));

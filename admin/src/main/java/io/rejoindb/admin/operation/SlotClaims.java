@@ -9,6 +9,7 @@ import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
@@ -68,7 +69,7 @@ public final class SlotClaims {
   }
 
   /**
-   * Throws {@link AdminException} if {@code source} would serve moved slots, since its format
+   * Throws {@link AdminException} if {@code source} might serve moved slots, since its format
    * cannot confirm them.
    */
   static void checkRecoverySource(AdminClient client, GroupId group, Observation source) {
@@ -81,11 +82,11 @@ public final class SlotClaims {
     }
     ClusterLayout layout = client.getConfig().getLayout();
     SlotSet initialSlots = new SlotSet(layout.getInitialSlots(group));
+    List<GroupView> otherGroups =
+        client.observeGroups(
+            layout.getGroups().stream().filter(other -> !other.equals(group)).toList());
     boolean hasMoved =
-        client
-            .observeGroups(
-                layout.getGroups().stream().filter(other -> !other.equals(group)).toList())
-            .stream()
+        otherGroups.stream()
             .flatMap(view -> view.observations().stream())
             .flatMap(observation ->
                 Optional.ofNullable(observation.status()).map(ProcessStatus::slots).stream())
@@ -94,6 +95,21 @@ public final class SlotClaims {
       throw new AdminException(
           "the best log of group %s, that of %s, is older than format %s, and slots of the group have moved since; restore a backup, or give its slots to another group with claim-slots"
               .formatted(group, source.name(), GroupFormat.SLOT_TAGS));
+    }
+    List<GroupId> silentGroups =
+        otherGroups.stream()
+            .filter(view ->
+                2
+                        * view.findDataObservations(
+                                member -> member.findCore(view.group()).isPresent())
+                            .size()
+                    <= layout.groupSize())
+            .map(GroupView::group)
+            .toList();
+    if (!silentGroups.isEmpty()) {
+      throw new AdminException(
+          "the best log of group %s is older than format %s, so only the other groups know whether its slots have moved; first start a majority of the replicas of group %s, on empty volumes if theirs are lost"
+              .formatted(group, GroupFormat.SLOT_TAGS, StatusText.formatNames(silentGroups)));
     }
   }
 
@@ -128,8 +144,8 @@ public final class SlotClaims {
     return findSlotsReport(client, group)
         .filter(report -> report.ownership().needsConfirmation())
         .map(_ ->
-            "%nGroup %s holds all requests until the other groups confirm its slots: %s. If they are lost, see claim-slots."
-                .formatted(group, result.detail()))
+            "%nGroup %s holds all requests until the other groups confirm its slots: %s. %s"
+                .formatted(group, result.detail(), client.getGroupStatus(group).advice()))
         .orElse("");
   }
 

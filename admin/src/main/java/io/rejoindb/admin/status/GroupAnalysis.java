@@ -44,24 +44,29 @@ public final class GroupAnalysis {
   public static GroupStatus analyze(GroupView view) {
     GroupAnalysis analysis = new GroupAnalysis(view);
     return view.findLeader()
-        .map(analysis::analyzeAvailable)
-        .orElseGet(analysis::analyzeUnavailable);
+        .map(analysis::analyzeWithLeader)
+        .orElseGet(analysis::analyzeWithoutLeader);
   }
 
-  private GroupStatus analyzeAvailable(GroupView.Responder leader) {
+  private GroupStatus analyzeWithLeader(GroupView.Responder leader) {
     int spareCount = StopSafety.countSpareVoters(leader.core(), Set.of());
     int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
     List<String> wrongClocks = ClockSkew.describeWrongClocks(members);
+    boolean available = !view.getOwnership().needsConfirmation();
     boolean healthy =
-        members.stream().allMatch(member -> member.state().isProvenVoter())
+        available
+            && members.stream().allMatch(member -> member.state().isProvenVoter())
             && spareCount == fullSpareCount
             && wrongClocks.isEmpty()
             && listFullDisks().isEmpty();
     Explanation explanation =
-        addFullDisks(addWrongClocks(explainSpareVoters(spareCount), wrongClocks));
+        addFullDisks(
+            addWrongClocks(
+                available ? explainSpareVoters(spareCount) : explainUnconfirmedSlots(),
+                wrongClocks));
     return new GroupStatus(
         view.group(),
-        true,
+        available,
         false,
         leader.name(),
         leader.report().term(),
@@ -82,7 +87,7 @@ public final class GroupAnalysis {
         findSettings());
   }
 
-  private GroupStatus analyzeUnavailable() {
+  private GroupStatus analyzeWithoutLeader() {
     RecoveryObstacle obstacle = findObstacle().orElse(null);
     List<Observation> unknownMembers = view.findDataObservations(Observation::isStateUnknown);
     // One of them may lead, unless a member with the group's data reports that it cannot recover.
@@ -125,6 +130,13 @@ public final class GroupAnalysis {
                 StatusText.formatNames(unknownMembers.stream().map(Observation::name).toList()),
                 unknownMembers.getFirst().failure()),
         "Check the password, the [tls] settings, the certificates' dates and the network from this machine. Restart nothing on this evidence.");
+  }
+
+  private Explanation explainUnconfirmedSlots() {
+    return new Explanation(
+        "It was recovered or restored, and holds all requests until the leader of every other group has confirmed its slots.",
+        "Bring back the groups without a leader. Only if one is gone for good: rejoindb claim-slots --config CONFIG --group %s --lost-group ID"
+            .formatted(view.group()));
   }
 
   private static Explanation explainSpareVoters(int spareCount) {

@@ -49,6 +49,11 @@ public record GroupStatus(
     @Nullable GroupTraffic traffic,
     @Nullable GroupFormat format,
     @Nullable GroupSettings settings) {
+  /** A group whose slots are unconfirmed has a leader, but is not {@link #available}. */
+  public boolean hasLeader() {
+    return leader != null;
+  }
+
   public boolean isProvenVoter(MemberName name) {
     return findMember(name).filter(member -> member.state().isProvenVoter()).isPresent();
   }

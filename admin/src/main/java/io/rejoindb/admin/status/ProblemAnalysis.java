@@ -65,7 +65,7 @@ final class ProblemAnalysis {
     Map<Problem.Kind, String> reasons = new LinkedHashMap<>();
     // Without a leader, being unproven is an effect and not a cause.
     if (MemberAnalysis.needsAttention(member)
-        && (group.available() || member.state() != MemberState.UNPROVEN)) {
+        && (group.hasLeader() || member.state() != MemberState.UNPROVEN)) {
       reasons.put(convertState(member.state()), member.reason());
     }
     member

@@ -125,6 +125,10 @@ class RecoveryOperationsTest {
 
     assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
         .hasMessageContaining("slots of the group have moved");
+
+    List.of("orders-1-0", "orders-1-1", "orders-1-2").forEach(twoGroups::stopProcess);
+    assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
+        .hasMessageContaining("start a majority of the replicas of group 1");
   }
 
   @Test

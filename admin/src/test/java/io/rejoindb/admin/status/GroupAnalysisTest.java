@@ -10,6 +10,8 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
@@ -48,6 +50,21 @@ class GroupAnalysisTest {
     assertThat(cluster.client.getGroupStatus(GROUP).advice())
         .startsWith("The wrong volume is attached to orders-0-2")
         .doesNotContain("Start, resume");
+  }
+
+  @Test
+  void groupWithUnconfirmedSlotsIsUnavailable() {
+    SlotOwnership ownership = SlotOwnership.createInitial(List.of()).withNeedsConfirmation(true);
+    cluster.getProcess("orders-0-0").slots = new SlotsReport(GROUP, true, ownership, List.of());
+
+    ClusterStatus status = cluster.client.getStatus();
+
+    assertThat(status.healthyGroupCount()).isZero();
+    assertThat(status.problems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.UNAVAILABLE);
+    assertThat(status.groups().getFirst().advice())
+        .contains("claim-slots --config CONFIG --group 0 --lost-group");
   }
 
   @Test
