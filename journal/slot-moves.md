@@ -56,5 +56,8 @@ client writes reached 63 MiB/s in one group of that cluster. Nothing here was me
   nor an owner, and sent the client back; the retry then met the pipeline rule. The router now sees only the state after a task.
 - A group without replicated settings reported all slots as its own. A recovered group would have given up everything to it.
 - A target that lost its copy after the release got it again, but was never told to acquire.
-- Five of twelve manual mutations survived the random test, and four of them now have a test. The fifth removes the check that keeps
-  a value from being staged in a slot that is not served.
+- Five of twelve manual mutations survived the random test, and each now has a test.
+- Only the target's leader checked its space, so a copy could fill a majority of the volumes. It now asks its followers. A check in the command was not enough, since a move outlives it.
+- Thirty-two exports and imports, and any number of drops, could take about as much as a small heap. The commands run one move per group, so the limit became four, which is simpler than
+  reserving batches from the clients' budget.
+- `status` called a group healthy while it held every request for a confirmation.

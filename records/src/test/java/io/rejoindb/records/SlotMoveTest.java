@@ -111,6 +111,22 @@ class SlotMoveTest {
   }
 
   @Test
+  void heldWriteStaysBehindItsRedirectionAfterALaterPipelineIsRedirected() {
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    SteppedConnection connection =
+        new SteppedConnection(target.replica, new MemoryBudget(1 << 26)).send("SET {t} 1");
+    startMoveAndHold(MoveRequest.Acquire.class::isInstance);
+    connection.send("SET {t} 2");
+
+    connection.sequence.endRedirection();
+    connection.sequence.addSlotRedirection(0, _ -> Reply.error("MOVED 0"));
+    releaseMessages();
+    cluster.runFor(Duration.ofMillis(5));
+
+    assertThat(connection.getReplies()).containsExactly("MOVED 0", "MOVED 0");
+  }
+
+  @Test
   void freezeEndsIfTheTargetIsSlowAndItsLateReplyReleasesNothing() {
     startMoveAndHold(SlotMoveTest::isLastBatch);
     target.replica.isCommitHeld = true;
@@ -202,6 +218,35 @@ class SlotMoveTest {
     cluster.runUntil(() -> !writer.getReplies().isEmpty());
     assertThat(writer.getReplies()).containsExactly("MOVED 1");
     assertThat(cluster.groups).allMatch(group -> group.replica.countRows(RowFamily.CHUNK) == 0);
+  }
+
+  @Test
+  void valueThatAwaitsStagingAtTheFreezeWritesNoChunk() {
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    source.replica.connect().send("SET {s} " + "v".repeat(RecordLimits.MAX_VALUE_BYTES));
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.CHUNK) > 0);
+    source.replica.isApplyHeld = true;
+    SteppedConnection writer = source.replica.connect().send("SET {t} " + "v".repeat(1 << 20));
+    cluster.isHeld = _ -> false;
+    cluster.runUntil(() -> target.getOwnership().getOwnedSlots().equals(SLOTS));
+
+    source.replica.releaseAll();
+    cluster.runUntil(() -> !writer.getReplies().isEmpty());
+
+    assertThat(writer.getReplies()).containsExactly("MOVED 1");
+    assertThat(source.replica.log.stream().mapToLong(entry -> entry.payload().length).sum())
+        .isLessThan(RecordLimits.MAX_VALUE_BYTES + (1 << 19));
+  }
+
+  @Test
+  void groupExportsAtMostFourSetsAtOnce() {
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    IntStream.range(0, 3).forEach(slot -> source.startMove(SlotSet.ofRange(slot, slot), target));
+
+    assertRefused(source.startMove(SlotSet.ofRange(3, 3), third), "the source of 4 moves");
+
+    releaseMessages();
+    assertThat(target.getOwnership().getOwnedSlots()).isEqualTo(SLOTS.union(SlotSet.ofRange(0, 2)));
   }
 
   @Test

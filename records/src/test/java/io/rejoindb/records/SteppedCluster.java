@@ -11,6 +11,7 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
@@ -138,8 +139,8 @@ final class SteppedCluster {
     }
 
     @Override
-    public long getAvailableBytes() {
-      return availableBytes;
+    public void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
+      callback.accept(new MoveReply.FreeSpace(new MemberName("replica-" + id), availableBytes));
     }
 
     @Override

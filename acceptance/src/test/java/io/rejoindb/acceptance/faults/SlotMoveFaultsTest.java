@@ -6,6 +6,7 @@ import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.SmallFileSystem;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
@@ -15,6 +16,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
 import java.nio.file.Path;
@@ -116,6 +118,35 @@ class SlotMoveFaultsTest {
     load.verify();
     records.forEach(bulk -> bulk.assertIntact(client));
     Cli.assertSucceeds("verify", "--config", cluster.getConfig().getFile());
+  }
+
+  @Test
+  void targetRefusesAMoveIfAFollowerLacksSpace() throws Exception {
+    GroupId source = GROUPS.getFirst();
+    GroupId target = GROUPS.getLast();
+    MemberName leader = cluster.waitForLeader(target);
+    MemberName follower =
+        cluster.getLayout().getMembers(target).stream()
+            .filter(member -> !member.equals(leader))
+            .findFirst()
+            .orElseThrow();
+    SmallFileSystem fileSystem =
+        clusters.closeLater(new SmallFileSystem(clusters.createDirectory(), 200));
+    cluster.kill(List.of(follower));
+    cluster.getVolumes().attachVolume(follower, fileSystem.createVolume(follower));
+    cluster.start(follower);
+    cluster.waitUntilHealthy();
+
+    RequestResult result =
+        cluster
+            .getAdmin()
+            .send(
+                findLeader(source).orElseThrow(),
+                source,
+                new AdminAction.MoveSlots(SlotSet.ofRange(0, 9), target));
+
+    assertThat(result.accepted()).isFalse();
+    assertThat(result.detail()).startsWith(follower + " has ").contains("MiB of free space");
   }
 
   private boolean tryStartMove(GroupId source, GroupId target) {

@@ -11,7 +11,7 @@ final class ImportSteps {
   private ImportSteps() {}
 
   static MoveReply beginImport(
-      MoveContext context, MoveRequest.Import request, long availableBytes) {
+      MoveContext context, MoveRequest.Import request, MoveReply.FreeSpace space) {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     SlotOwnership ownership = keyspace.getOwnership();
     SlotMove move = request.move();
@@ -36,8 +36,8 @@ final class ImportSteps {
     }
     // Compaction needs room for a second copy.
     long neededBytes = 2 * request.sizeBytes() + Importer.MIN_AVAILABLE_BYTES;
-    if (availableBytes < neededBytes) {
-      return Importer.createSpaceRefusal(context.group, availableBytes, neededBytes);
+    if (space.availableBytes() < neededBytes) {
+      return Importer.createSpaceRefusal(space, neededBytes);
     }
     // The source repeats the request until the rows of an earlier move are dropped.
     if (request.isDryRun()

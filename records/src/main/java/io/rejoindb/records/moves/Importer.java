@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
@@ -31,7 +30,7 @@ final class Importer {
   private final MoveContext context;
   private final SlotMove move;
   private final WriterHandle.TaskQueue queue;
-  private long availableBytes = Long.MAX_VALUE;
+  private MoveReply.@Nullable FreeSpace leastFreeSpace;
   private boolean hasRecentBatch = true;
   private boolean isStopped;
 
@@ -64,10 +63,10 @@ final class Importer {
     }
   }
 
-  static MoveReply createSpaceRefusal(GroupId group, long availableBytes, long neededBytes) {
+  static MoveReply createSpaceRefusal(MoveReply.FreeSpace space, long neededBytes) {
     return new MoveReply.Refused(
-        "the leader of group %s has %d MiB of free space, and the move needs %d MiB"
-            .formatted(group, availableBytes >> 20, neededBytes >> 20));
+        "%s has %d MiB of free space, and the move needs %d MiB"
+            .formatted(space.member(), space.availableBytes() >> 20, neededBytes >> 20));
   }
 
   void scheduleCheck() {
@@ -81,8 +80,8 @@ final class Importer {
 
   void importBatch(MoveRequest.Copy copy, Consumer<MoveReply> callback) {
     hasRecentBatch = true;
-    if (availableBytes < MIN_AVAILABLE_BYTES) {
-      callback.accept(createSpaceRefusal(context.group, availableBytes, MIN_AVAILABLE_BYTES));
+    if (leastFreeSpace != null && leastFreeSpace.availableBytes() < MIN_AVAILABLE_BYTES) {
+      callback.accept(createSpaceRefusal(leastFreeSpace, MIN_AVAILABLE_BYTES));
       return;
     }
     AtomicBoolean isAccepted = new AtomicBoolean();
@@ -172,13 +171,10 @@ final class Importer {
     }
     if (hasRecentBatch) {
       hasRecentBatch = false;
-      context.writer.readSnapshot(
-          LogIndex.ZERO,
-          _ -> context.port.getAvailableBytes(),
-          byteCount -> {
-            availableBytes = byteCount;
-            scheduleCheck();
-          });
+      context.findLeastFreeSpace(space -> {
+        leastFreeSpace = space;
+        scheduleCheck();
+      });
       return;
     }
     context.sendRequest(

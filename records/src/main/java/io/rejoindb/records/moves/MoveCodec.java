@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.keyspace.TokenTable;
@@ -23,14 +24,16 @@ public final class MoveCodec {
     COPY,
     ACQUIRE,
     DISCARD,
-    SURVEY
+    SURVEY,
+    MEASURE_SPACE
   }
 
   private enum ReplyType {
     STATUS,
     IMPORTING,
     REFUSED,
-    REPORT
+    REPORT,
+    FREE_SPACE
   }
 
   private MoveCodec() {}
@@ -64,6 +67,7 @@ public final class MoveCodec {
         out.writeEnum(RequestType.SURVEY);
         writeReport(out, survey.sender());
       }
+      case MoveRequest.MeasureSpace _ -> out.writeEnum(RequestType.MEASURE_SPACE);
     }
   }
 
@@ -79,6 +83,7 @@ public final class MoveCodec {
       case DISCARD ->
           new MoveRequest.Discard(in.readUuid(), in.readNullable(MoveCodec::readPosition));
       case SURVEY -> new MoveRequest.Survey(readReport(in));
+      case MEASURE_SPACE -> new MoveRequest.MeasureSpace();
     };
   }
 
@@ -102,6 +107,11 @@ public final class MoveCodec {
         out.writeEnum(ReplyType.REPORT);
         writeReport(out, report);
       }
+      case MoveReply.FreeSpace space -> {
+        out.writeEnum(ReplyType.FREE_SPACE);
+        out.writeString(space.member().value());
+        out.writeLong(space.availableBytes());
+      }
     }
   }
 
@@ -113,6 +123,7 @@ public final class MoveCodec {
               in.readNullable(MoveCodec::readPosition), in.readInt(), in.readLong());
       case REFUSED -> new MoveReply.Refused(in.readString());
       case REPORT -> readReport(in);
+      case FREE_SPACE -> new MoveReply.FreeSpace(new MemberName(in.readString()), in.readLong());
     };
   }
 

@@ -98,6 +98,10 @@ final class MoveContext {
     port.sendRequest(peer, request, reply -> writer.execute(() -> onReply.accept(reply)));
   }
 
+  void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
+    port.findLeastFreeSpace(space -> writer.execute(() -> callback.accept(space)));
+  }
+
   MoveReply.Report createReport() {
     return new MoveReply.Report(
         group,

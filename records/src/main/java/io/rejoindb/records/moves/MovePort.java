@@ -30,8 +30,12 @@ public interface MovePort {
     return 128 << 10;
   }
 
-  /** Returns the free space of this replica's volume. It is called on a worker. */
-  long getAvailableBytes();
+  /**
+   * Finds the fullest volume among those of this group's replicas that answer.
+   *
+   * @param callback runs once and within a bounded time, on any thread
+   */
+  void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback);
 
   /**
    * Returns roughly the space that {@code slots} take in this replica. It is called on a worker.

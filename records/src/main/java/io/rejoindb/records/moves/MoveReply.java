@@ -4,6 +4,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberName;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a group in an entry that it has committed after the request arrived. */
@@ -24,6 +25,9 @@ public sealed interface MoveReply {
    */
   record Importing(@Nullable CopyPosition position, int readyFreezeNumber, long keyCount)
       implements MoveReply {}
+
+  /** The free space of one replica's volume. */
+  record FreeSpace(MemberName member, long availableBytes) implements MoveReply {}
 
   /** The target does not take the slots. */
   record Refused(String reason) implements MoveReply {}

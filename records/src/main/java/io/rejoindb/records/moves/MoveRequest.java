@@ -38,4 +38,7 @@ public sealed interface MoveRequest {
 
   /** Asks for a group's committed ownership, and tells it that of the {@code sender}. */
   record Survey(MoveReply.Report sender) implements MoveRequest {}
+
+  /** Asks a replica of the sender's own group for its free space. Its host answers. */
+  record MeasureSpace() implements MoveRequest {}
 }

@@ -8,16 +8,13 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.serving.WriterHandle;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +32,12 @@ final class MoveSession {
   final MoveContext context;
   private final Map<UUID, Exporter> exporters = new ConcurrentSkipListMap<>();
   private final Map<UUID, Importer> importers = new TreeMap<>();
-  private final Set<UUID> droppedMoveIds = new TreeSet<>();
+
+  /**
+   * The move whose rows are being deleted. The others wait, which bounds the memory and the load.
+   */
+  private @Nullable UUID droppedMoveId;
+
   private @Nullable OwnershipConfirmer confirmer;
 
   MoveSession(GroupId group, MovePort port, WriterHandle writer) {
@@ -69,13 +71,13 @@ final class MoveSession {
       return;
     }
     switch (request) {
+      case MoveRequest.Import start when importers.containsKey(start.move().id()) ->
+          context.commitStep(
+              keyspace -> Importer.describeImport(keyspace, start.move().id()), callback);
       case MoveRequest.Import start ->
-          context.writer.readSnapshot(
-              LogIndex.ZERO,
-              _ -> context.port.getAvailableBytes(),
-              availableBytes ->
-                  context.commitStep(
-                      _ -> ImportSteps.beginImport(context, start, availableBytes), callback));
+          context.findLeastFreeSpace(space ->
+              context.commitStep(_ -> ImportSteps.beginImport(context, start, space), callback));
+      case MoveRequest.MeasureSpace _ -> callback.accept(MoveReply.Status.UNAVAILABLE);
       case MoveRequest.Copy copy -> {
         Importer importer = importers.get(copy.moveId());
         if (importer == null) {
@@ -263,10 +265,13 @@ final class MoveSession {
     confirmer = null;
     Map<UUID, Exporter> endedExporters = new TreeMap<>(exporters);
     Map<UUID, Importer> endedImporters = new TreeMap<>(importers);
-    droppedMoveIds.removeIf(id -> ownership.findMove(id) == null);
+    if (droppedMoveId != null && ownership.findMove(droppedMoveId) == null) {
+      droppedMoveId = null;
+    }
     for (SlotMove move : ownership.moves()) {
       if (move.step() == SlotMove.Step.DROPPING) {
-        if (droppedMoveIds.add(move.id())) {
+        if (droppedMoveId == null) {
+          droppedMoveId = move.id();
           new Dropper(context, move).dropRows(SlotRows.START_KEY);
         }
       } else if (move.isImport()) {

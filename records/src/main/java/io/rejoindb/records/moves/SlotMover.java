@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * it. Each callback runs once, on any thread, and at the latest when the serving session ends.
  */
 public final class SlotMover {
-  /** The most exports, and the most imports, that a group copies at once. */
-  static final int MAX_MOVE_COUNT = 32;
+  /**
+   * The most exports, and the most imports, of a group. Each holds a {@link CopyWindow} of the
+   * heap.
+   */
+  static final int MAX_MOVE_COUNT = 4;
 
   /** The action may have been committed. Repeating it is safe. */
   public static final RequestResult NOT_LEADER =

@@ -117,7 +117,13 @@ final class DataMember implements Member {
             ::onOwnershipChanged);
     frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
-    moveHost = new MoveHost(node.getEventLoop(), node.getConnector(), topology, records);
+    moveHost =
+        new MoveHost(
+            node.getEventLoop(),
+            node.getBlockingExecutor(),
+            node.getConnector(),
+            topology,
+            records);
     warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =
         new ForwardingLinks(

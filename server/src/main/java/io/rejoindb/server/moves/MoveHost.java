@@ -1,5 +1,7 @@
 package io.rejoindb.server.moves;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -17,50 +19,59 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a replica's {@link SlotMover} to the leaders of other groups. Thread-safe. */
 public final class MoveHost implements MovePort {
+  private static final long SPACE_TIMEOUT_MILLIS = 250;
+
   private final EventLoop eventLoop;
+  private final Executor blockingExecutor;
   private final PeerConnector connector;
   private final Topology topology;
   private final RecordService records;
 
   /** Confined to the event loop. */
-  private final Map<GroupId, MoveLink> linksByGroup = new HashMap<>();
+  private final Map<MemberAddress, MoveLink> linksByPeer = new HashMap<>();
 
-  private volatile LongSupplier availableBytes = () -> 0;
+  private volatile @Nullable LocalDisk volume;
 
   public MoveHost(
-      EventLoop eventLoop, PeerConnector connector, Topology topology, RecordService records) {
+      EventLoop eventLoop,
+      Executor blockingExecutor,
+      PeerConnector connector,
+      Topology topology,
+      RecordService records) {
     this.eventLoop = eventLoop;
+    this.blockingExecutor = blockingExecutor;
     this.connector = connector;
     this.topology = topology;
     this.records = records;
     SlotMover mover = records.createMover(topology.getOwnGroup(), this);
-    connector.accept(Purpose.MOVE, channel -> MoveLink.serveChannel(channel, mover));
+    connector.accept(
+        Purpose.MOVE,
+        channel ->
+            MoveLink.serveChannel(
+                channel, (request, callback) -> handleRequest(mover, request, callback)));
   }
 
   public void attachVolume(LocalDisk disk) {
-    availableBytes = disk::getAvailableBytes;
+    volume = disk;
   }
 
   @Override
   public void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback) {
     eventLoop.execute(() -> {
-      MoveLink link = linksByGroup.get(group);
-      if (link != null) {
-        link.closeIfStale();
-      }
       MemberAddress leader = findLeader(group);
       if (leader == null) {
         callback.accept(MoveReply.Status.UNAVAILABLE);
       } else {
-        linksByGroup
-            .computeIfAbsent(group, _ -> openLink(group, leader))
-            .sendRequest(request, callback);
+        getLink(leader, () -> leader.equals(findLeader(group))).sendRequest(request, callback);
       }
     });
   }
@@ -79,8 +90,21 @@ public final class MoveHost implements MovePort {
   }
 
   @Override
-  public long getAvailableBytes() {
-    return availableBytes.getAsLong();
+  public void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
+    CompletableFuture<MoveReply.FreeSpace> least = measureSpace(requireNonNull(volume));
+    for (MemberAddress member : topology.getMembers(topology.getOwnGroup())) {
+      if (!member.name().equals(topology.getSelf().name())) {
+        least =
+            least.thenCombine(
+                requestSpace(member),
+                (space, reply) ->
+                    reply instanceof MoveReply.FreeSpace other
+                            && other.availableBytes() < space.availableBytes()
+                        ? other
+                        : space);
+      }
+    }
+    least.thenAccept(callback);
   }
 
   @Override
@@ -88,12 +112,38 @@ public final class MoveHost implements MovePort {
     return records.estimateBytes(slots);
   }
 
-  private MoveLink openLink(GroupId group, MemberAddress leader) {
-    return new MoveLink(
-        eventLoop,
-        connector.connect(Purpose.MOVE, leader.name(), leader.address()),
-        () -> leader.equals(findLeader(group)),
-        () -> linksByGroup.remove(group));
+  private void handleRequest(SlotMover mover, MoveRequest request, Consumer<MoveReply> callback) {
+    LocalDisk disk = volume;
+    if (request instanceof MoveRequest.MeasureSpace && disk != null) {
+      measureSpace(disk).thenAccept(callback);
+    } else {
+      mover.handleRequest(request, callback);
+    }
+  }
+
+  private CompletableFuture<MoveReply.FreeSpace> measureSpace(LocalDisk disk) {
+    return CompletableFuture.supplyAsync(
+        () -> new MoveReply.FreeSpace(topology.getSelf().name(), disk.getAvailableBytes()),
+        blockingExecutor);
+  }
+
+  private CompletableFuture<MoveReply> requestSpace(MemberAddress member) {
+    CompletableFuture<MoveReply> reply = new CompletableFuture<>();
+    eventLoop.execute(() ->
+        getLink(member, () -> true).sendRequest(new MoveRequest.MeasureSpace(), reply::complete));
+    return reply.completeOnTimeout(
+        MoveReply.Status.UNAVAILABLE, SPACE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private MoveLink getLink(MemberAddress peer, BooleanSupplier isPeerCurrent) {
+    return linksByPeer.computeIfAbsent(
+        peer,
+        _ ->
+            new MoveLink(
+                eventLoop,
+                connector.connect(Purpose.MOVE, peer.name(), peer.address()),
+                isPeerCurrent,
+                () -> linksByPeer.remove(peer)));
   }
 
   private @Nullable MemberAddress findLeader(GroupId group) {

@@ -11,7 +11,6 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
-import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.FrameHandler;
 import java.util.ArrayList;
@@ -27,8 +26,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to another group's leader. Each frame is a request number and a message; replies
- * come in any order. Confined to the core's event loop.
+ * A connection to another group's leader, or to a replica of this group. Each frame is a request
+ * number and a message; replies come in any order. Confined to the core's event loop.
  */
 final class MoveLink {
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -37,7 +36,7 @@ final class MoveLink {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop eventLoop;
-  private final BooleanSupplier isPeerLeader;
+  private final BooleanSupplier isPeerCurrent;
   private final Runnable onClosed;
   private final Map<Long, Consumer<MoveReply>> callbacks = new LinkedHashMap<>();
   private final List<Frame<MoveRequest>> unsentFrames = new ArrayList<>();
@@ -64,24 +63,25 @@ final class MoveLink {
   MoveLink(
       EventLoop eventLoop,
       CompletableFuture<Channel> connection,
-      BooleanSupplier isPeerLeader,
+      BooleanSupplier isPeerCurrent,
       Runnable onClosed) {
     this.eventLoop = eventLoop;
-    this.isPeerLeader = isPeerLeader;
+    this.isPeerCurrent = isPeerCurrent;
     this.onClosed = onClosed;
     connection.whenCompleteAsync((connected, _) -> attachChannel(connected), eventLoop);
     scheduleCheck();
   }
 
   /** Answers the requests on the other end of a link. */
-  static void serveChannel(Channel channel, SlotMover mover) {
+  static void serveChannel(
+      Channel channel, BiConsumer<MoveRequest, Consumer<MoveReply>> requestHandler) {
     channel
         .pipeline()
         .addLast(
             new FrameHandler(bytes -> {
               Frame<MoveRequest> frame = Frame.decode(bytes, MoveCodec::readRequest);
               long number = frame.number;
-              mover.handleRequest(
+              requestHandler.accept(
                   frame.message,
                   reply -> new Frame<>(number, reply).sendTo(channel, MoveCodec::writeReply));
             }));
@@ -97,7 +97,7 @@ final class MoveLink {
   }
 
   void closeIfStale() {
-    if (!isPeerLeader.getAsBoolean()
+    if (!isPeerCurrent.getAsBoolean()
         || System.nanoTime() - lastProgressNanos > REPLY_TIMEOUT_NANOS) {
       close();
     }

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
@@ -151,8 +152,9 @@ public final class GroupLinks implements MovePort {
   }
 
   @Override
-  public long getAvailableBytes() {
-    return random.drawChance(settings.fullDiskProbability) ? 0 : Long.MAX_VALUE;
+  public void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
+    long availableBytes = random.drawChance(settings.fullDiskProbability) ? 0 : Long.MAX_VALUE;
+    callback.accept(new MoveReply.FreeSpace(new MemberName("replica"), availableBytes));
   }
 
   @Override
