@@ -18,6 +18,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: heavy load under changing leaders. */
   static final String LEADER_CHANGES = "leader changes";
 
+  /** In place of a scenario's name: several groups that move slots. */
+  static final String SLOT_MOVES = "slot moves";
+
   @Override
   public String apply(String scenarioName, Long seed) {
     Trace.Output output = Trace.Output.NONE;
@@ -29,6 +32,8 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
               SeededRun.run(seed, RunProfile.LIGHT_LOAD, output, Checkers.Scope.ALL);
           case LEADER_CHANGES ->
               SeededRun.run(seed, RunProfile.LEADER_CHANGES, output, Checkers.Scope.OUTCOMES);
+          case SLOT_MOVES ->
+              SeededRun.run(seed, RunProfile.SLOT_MOVES, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
     return result.getFailureName();

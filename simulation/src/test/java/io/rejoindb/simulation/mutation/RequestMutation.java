@@ -118,7 +118,79 @@ enum RequestMutation {
       "RepliesAreLinearizable", "store.RowOverlay", "copy.addChange(row.change);", ""),
   CLOSED_CONNECTION_KEEPS_MEMORY(
       "ResourcesAreReleased", "serving.Request", "abandonedReservation = reservation;", ""),
-  REPLY_KEEPS_ITS_SNAPSHOT("ResourcesAreReleased", "keyspace.ReplyResources", "pin.release();", "");
+  REPLY_KEEPS_ITS_SNAPSHOT("ResourcesAreReleased", "keyspace.ReplyResources", "pin.release();", ""),
+  MOVE_ACQUIRE_PRECEDES_COMMIT_OF_RELEASE(
+      "SlotsHaveOneOwner",
+      "moves.Exporter",
+      "context.updateMove(frozen, keyspace -> SlotTransfers.releaseSlots(keyspace, frozen, state.keyCount()));",
+      "context.updateMove(frozen, keyspace -> { SlotTransfers.releaseSlots(keyspace, frozen, state.keyCount());"
+          + " context.sendRequest(frozen.peer(), new MoveRequest.Acquire(frozen), _ -> {}); });"),
+  MOVE_RELEASES_ON_EARLIER_READY(
+      "RepliesAreLinearizable",
+      "moves.Exporter",
+      "stream = new CopyStream(context, current, state.position(), this);",
+      "if (current.isUndecided() && state.readyFreezeNumber() > 0) { context.updateMove(current, keyspace ->"
+          + " SlotTransfers.releaseSlots(keyspace, current.withStep(current.step(), state.readyFreezeNumber()), state.keyCount())); }"
+          + " else { stream = new CopyStream(context, current, state.position(), this); }"),
+  MOVE_IS_CHECKED_ONLY_WHEN_A_READ_ARRIVES(
+      "RepliesAreLinearizable",
+      "serving.Request",
+      "!isServedUnder(keyspace.getOwnership())",
+      "isWrite && !this.isServedUnder(keyspace.getOwnership())"),
+  MOVE_IS_CHECKED_ONLY_WHEN_A_WRITE_ARRIVES(
+      "SlotsHaveOneOwner",
+      "serving.Request",
+      "!isServedUnder(keyspace.getOwnership())",
+      "!isWrite && !this.isServedUnder(keyspace.getOwnership())"),
+  MOVE_OMITS_OPAQUE_TOKENS(
+      "RepliesAreLinearizable",
+      "moves.Importer",
+      "copy.batch().tokens()",
+      "(copy.batch()).tokens().stream().filter(each -> each.token()[0] == 1).toList()"),
+  MOVE_OMITS_SEQUENCED_TOKENS(
+      "RepliesAreLinearizable",
+      "keyspace.TokenTable",
+      "tokens.add(new StoredToken(token.array(), numbered.result));",
+      ""),
+  MOVE_OMITS_THE_VERSION_COUNTER(
+      "VersionsNeverRepeat",
+      "moves.Importer",
+      "SlotRows.raiseLastVersion(keyspace, batch.lastVersion());",
+      ""),
+  MOVE_DROPS_BEFORE_ACQUIRE(
+      "MovesEnd",
+      "moves.Exporter",
+      "sendRequest(new MoveRequest.Acquire(move), attempt);",
+      "sendRequest(new MoveRequest.Acquire(move), attempt); startDrop(move);"),
+  MOVE_STEP_IS_REPORTED_BEFORE_COMMIT(
+      "MovesEnd",
+      "moves.MoveContext",
+      "runAfterCommit(() -> onCommitted.accept(result));",
+      "runAfterCommit(() -> {}); writer.execute(() -> onCommitted.accept(result));"),
+  MOVE_OMITS_DELETIONS(
+      "RepliesAreLinearizable",
+      "moves.RowBatchReader",
+      "SlotRows.isRowOf(slots, key)",
+      "value != null && SlotRows.isRowOf(slots, key)"),
+  MOVE_TAKES_A_BATCH_AT_ANY_POSITION(
+      "RepliesAreLinearizable",
+      "moves.Importer",
+      "!Objects.equals(copy.from(), ImportRows.readPosition(keyspace, move.id()))",
+      "false"),
+  MOVE_REVIVES_EXPIRED_KEYS(
+      "RepliesAreLinearizable", "moves.Exporter", "keyspace.mayHaveExpiredKeys()", "false"),
+  MOVE_IS_IGNORED_BY_WATCH(
+      "WatchedKeysAreUnchanged",
+      "serving.WatchSet",
+      "!ownership.servesSlot(slot) || ownership.getEpoch(slot) != watched.ownershipEpoch",
+      "false"),
+  MOVE_IS_IGNORED_BY_A_FORCED_HISTORY(
+      "SlotsHaveOneOwner", "moves.MoveSession", "keyspace.startsHistory()", "false"),
+  MOVE_IS_A_CHANGE_IN_THE_FEED(
+      "FeedReproducesTheStore",
+      "keyspace.SlotRows",
+      "EntryAnnotation.Kind.TRANSFERRED",
+      "EntryAnnotation.Kind.DELETED");
 
   final String invariant;
   private final String className;
@@ -130,6 +202,10 @@ enum RequestMutation {
     this.className = className;
     this.original = original;
     this.replacement = replacement;
+  }
+
+  String getScenarioName() {
+    return name().startsWith("MOVE_") ? MutantRunner.SLOT_MOVES : MutantRunner.LEADER_CHANGES;
   }
 
   String getPropertyName() {

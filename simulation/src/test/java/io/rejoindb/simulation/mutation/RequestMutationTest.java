@@ -34,7 +34,9 @@ class RequestMutationTest {
   void randomLoadExposesMutant(RequestMutation mutation) {
     System.setProperty(mutation.getPropertyName(), "true");
     try {
-      assertThat(runSeeds(MAX_SEED_COUNT).anyMatch(mutation.invariant::equals))
+      assertThat(
+              runSeeds(mutation.getScenarioName(), MAX_SEED_COUNT)
+                  .anyMatch(mutation.invariant::equals))
           .as("one of %d seeds breaks %s", MAX_SEED_COUNT, mutation.invariant)
           .isTrue();
     } finally {
@@ -44,11 +46,11 @@ class RequestMutationTest {
 
   @Test
   void patchedClassesPassWithoutAMutation() {
-    assertThat(runSeeds(20)).containsOnly("");
+    assertThat(runSeeds(MutantRunner.LEADER_CHANGES, 20)).containsOnly("");
+    assertThat(runSeeds(MutantRunner.SLOT_MOVES, 5)).containsOnly("");
   }
 
-  private static Stream<String> runSeeds(int seedCount) {
-    return LongStream.range(0, seedCount)
-        .mapToObj(seed -> runner.apply(MutantRunner.LEADER_CHANGES, seed));
+  private static Stream<String> runSeeds(String scenarioName, int seedCount) {
+    return LongStream.range(0, seedCount).mapToObj(seed -> runner.apply(scenarioName, seed));
   }
 }
