@@ -64,6 +64,21 @@ class SlotMoveTest {
   }
 
   @Test
+  void tokenThatIsUsedAgainAfterItsWindowMovesWithItsNewResult() {
+    String request = "RJ.ONCE {t} token INCR {t}";
+    source.call(request);
+    source.moveSlots(SLOTS, target);
+    for (int count = 0; count < 3; count++) {
+      target.replica.advanceTime(Duration.ofMillis(MemoryGroup.SETTINGS.tokenWindowMillis()));
+      target.call("SET {t}other v");
+    }
+    assertThat(target.call(request)).isEqualTo("2");
+
+    target.moveSlots(SLOTS, source);
+    assertThat(source.call(request)).isEqualTo("2");
+  }
+
+  @Test
   void rowsOfSlotsThatAGroupDoesNotOwnAreInvisible() {
     source.call("SET {t}key v PX 1000");
     startMoveAndHold(MoveRequest.Acquire.class::isInstance);

@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.records.store.RowFamily;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +120,104 @@ class SlotRecoveryTest {
     assertThat(target.claimSlots(SLOTS).detail()).endsWith("with 1 keys");
     assertThat(target.call("GET {t}")).isEqualTo("old");
     assertThat(target.call("DBSIZE")).isEqualTo("1");
+  }
+
+  @Test
+  void readWaitsUntilTheConfirmationHasCommitted() {
+    source.moveSlots(SLOTS, target);
+    cluster.isHeld = _ -> true;
+    source.forceRecover(initialEntryCount);
+    source.replica.runUntilIdle();
+    source.replica.isCommitHeld = true;
+    cluster.isHeld = _ -> false;
+    SteppedConnection reader =
+        new SteppedConnection(source.replica, new MemoryBudget(1 << 26)).send("DBSIZE");
+    cluster.runFor(Duration.ofMillis(20));
+
+    source.replica.isCommitHeld = false;
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(reader.getReplies()).containsExactly("1");
+  }
+
+  @Test
+  void mistakenClaimDuringAConfirmationTakesNoSlots() {
+    cluster.isHeld =
+        message ->
+            message.request() instanceof MoveRequest.Survey(var sender)
+                && sender.group().equals(third.id);
+    third.mover.claimSlots(SLOTS, List.of(), _ -> {});
+    source.forceRecover(initialEntryCount);
+    cluster.runFor(Duration.ofMillis(20));
+
+    cluster.isHeld = _ -> false;
+    assertThat(source.call("GET {t}")).isEqualTo("old");
+  }
+
+  @Test
+  void targetDropsAnIncompleteCopyWhoseMoveHasEnded() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    int importEntryCount = target.replica.log.size();
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+
+    target.forceRecover(importEntryCount);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(target.getOwnership().moves()).isEmpty();
+  }
+
+  @Test
+  void releaseEndsOnceAnotherGroupHasAdoptedItsSlots() {
+    int emptyEntryCount = target.replica.log.size();
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    target.forceRecover(emptyEntryCount);
+    cluster.isHeld = _ -> false;
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
+
+    assertThat(third.claimSlots(SLOTS, source.id).accepted()).isTrue();
+    cluster.finishMoves();
+    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  @Test
+  void versionsExceedThoseThatALostImportHadRaised() {
+    third.forceRecover(third.replica.log.size());
+    third.forceRecover(third.replica.log.size());
+    third.call("DBSIZE");
+    source.moveSlots(SLOTS, third);
+    source.moveSlots(SteppedCluster.getSlotOfTag("s"), target);
+    int entryCount = target.replica.log.size();
+    third.moveSlots(SLOTS, target);
+    target.call("SET {s} lost");
+    long lostVersion = Long.parseLong(target.call("RJ.VERSION {s}"));
+
+    target.forceRecover(entryCount);
+    target.call("SET {s} new");
+    assertThat(Long.parseLong(target.call("RJ.VERSION {s}"))).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  void mistakenClaimFailsIfTheSlotsPassThroughItsGroupDuringTheSurvey() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    List<SteppedCluster.Message> surveys = new ArrayList<>();
+    Predicate<SteppedCluster.Message> isLastSurvey =
+        message -> {
+          if (message.target().equals(source.id) && !surveys.contains(message)) {
+            surveys.add(message);
+          }
+          return surveys.indexOf(message) == 1;
+        };
+    cluster.isHeld = cluster.isHeld.or(isLastSurvey);
+    List<RequestResult> results = new ArrayList<>();
+    target.mover.claimSlots(SLOTS, List.of(), results::add);
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.isHeld = isLastSurvey;
+    cluster.finishMoves();
+    target.moveSlots(SLOTS, third);
+
+    cluster.isHeld = _ -> false;
+    cluster.runUntil(() -> !results.isEmpty());
+    assertRefused(results.getFirst(), "owns or is moving some of slots");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.rejoindb.records.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -107,8 +108,13 @@ public final class TokenTable {
   /** Stores a result of another group, for a whole window from now on. */
   public void importResult(StoredToken imported) {
     byte[] row = overlay.getValue(createSingleKey(metadata.tokenGeneration, imported.token));
+    // The other group may have run the command again after its window. The first result of a row
+    // counts.
     if (decodeSingleRow(row).stream()
-        .noneMatch(result -> result.fingerprint() == imported.result.fingerprint())) {
+        .filter(result -> result.fingerprint() == imported.result.fingerprint())
+        .limit(1)
+        .noneMatch(
+            result -> Arrays.equals(result.encodedReply(), imported.result.encodedReply()))) {
       storeResult(imported.token, imported.result, row == null ? NO_RESULTS : row);
     }
   }
@@ -117,7 +123,9 @@ public final class TokenTable {
   static List<StoredToken> decodeRow(RowKey key, byte[] row) {
     byte[] suffix = key.getSuffix(KIND_OFFSET + 1);
     if (key.bytes()[KIND_OFFSET] == KIND_SINGLE) {
-      return decodeSingleRow(row).stream().map(result -> new StoredToken(suffix, result)).toList();
+      return decodeSingleRow(row).reversed().stream()
+          .map(result -> new StoredToken(suffix, result))
+          .toList();
     }
     List<StoredToken> tokens = new ArrayList<>();
     for (NumberedResult numbered : decodeRun(row)) {
@@ -160,7 +168,8 @@ public final class TokenTable {
         scheduleRun(stream);
       }
       ByteBuffer row = ByteBuffer.allocate(currentSingleRow.length + result.getEncodedSize());
-      result.encode(row.put(currentSingleRow));
+      result.encode(row);
+      row.put(currentSingleRow);
       overlay.putRow(createSingleKey(metadata.tokenGeneration, token), row.array());
       metadata.tokenGenerationBytes += (long) token.length + result.getEncodedSize();
     }

@@ -30,6 +30,9 @@ final class OwnershipConfirmer {
   /** Kept slots get an epoch above those that the lost entries may have spread as hints. */
   private static final long EPOCH_INCREMENT = 1L << 16;
 
+  /** Four days of 200,000 writes per second, and a thousandth of a history's range. */
+  private static final long MIN_VERSION_GAP = 1L << 36;
+
   private final MoveContext context;
 
   /** Includes those of groups that were recovered after they had answered. */
@@ -146,11 +149,13 @@ final class OwnershipConfirmer {
         own.assignSlots(kept, findHighestEpoch(own, reports, kept) + EPOCH_INCREMENT, null)
             .withNeedsConfirmation(false),
         kept);
-    // Another group may have issued versions for these slots in a part of history that is lost
-    // here.
-    reports.stream()
-        .filter(report -> report.ownership().getHighestEpoch(kept) >= 0)
-        .forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
+    // The lost entries may have taken over any group's versions, and issued further ones.
+    long versionGap =
+        MIN_VERSION_GAP
+            + Math.floorMod(
+                context.getHistory().value().getLeastSignificantBits(), MIN_VERSION_GAP);
+    reports.forEach(
+        report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion() + versionGap));
     context.runAfterCommit(() -> {});
   }
 

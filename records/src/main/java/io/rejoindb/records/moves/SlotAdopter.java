@@ -20,11 +20,16 @@ final class SlotAdopter {
 
   private final MoveContext context;
   private final SlotSet slots;
+
+  /** The survey leaves out this group, through which the slots may pass meanwhile. */
+  private final SlotOwnership initialOwnership;
+
   private final Consumer<RequestResult> callback;
 
   SlotAdopter(MoveContext context, SlotSet slots, Consumer<RequestResult> callback) {
     this.context = context;
     this.slots = slots;
+    initialOwnership = context.getCommittedOwnership();
     this.callback = callback;
   }
 
@@ -63,7 +68,10 @@ final class SlotAdopter {
       List<SlotMove> moves,
       long keyCount) {
     SlotOwnership own = keyspace.getOwnership();
-    if (own.getOwnedSlots().intersects(slots) || !own.listMoves(slots).equals(moves)) {
+    if (own.getOwnedSlots().intersects(slots)
+        || !own.listMoves(slots).equals(moves)
+        || slots.toBits().stream()
+            .anyMatch(slot -> own.getEpoch(slot) != initialOwnership.getEpoch(slot))) {
       return RequestResult.reject(
           "group %s owns or is moving some of slots %s".formatted(context.group, slots));
     }

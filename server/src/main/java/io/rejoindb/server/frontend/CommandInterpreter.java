@@ -134,7 +134,7 @@ final class CommandInterpreter {
     if (command.equals(FeedCommand.COMMAND)) {
       return interpretFeedCommand(arguments, slot);
     }
-    error = findRoutingError(slot, command.isWrite());
+    error = findRoutingError(slot, command.isWrite() || client.transaction.isOpen());
     if (error != null) {
       return rejectCommand(error);
     }
@@ -174,7 +174,7 @@ final class CommandInterpreter {
       return rejectWithinTransaction(WATCH);
     }
     int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
-    Reply error = findRoutingError(slot, false);
+    Reply error = findRoutingError(slot, true);
     return error != null
         ? rejectCommand(error)
         : Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.EOFException;
 import java.io.IOException;
@@ -29,6 +31,18 @@ class RoutingTest extends FrontendTestBase {
             "2",
             "-CROSSSLOT Keys in request don't hash to the same slot",
             "2");
+  }
+
+  @Test
+  void refusesTransactionBehindItsRedirectedWatchIfTheSlotArrives() throws IOException {
+    startLeader();
+    // The unfinished command keeps the pipeline open.
+    client.sendRaw("WATCH a\r\nMUL");
+    assertThat(client.receive()).startsWith("-MOVED");
+    server.topology.setOwnership(SlotOwnership.createInitial(SlotSet.ALL.ranges()));
+
+    client.sendRaw("TI\r\nSET a 1\r\nEXEC\r\n");
+    assertThat(client.receive(3).getLast()).startsWith("-MOVED");
   }
 
   @Test

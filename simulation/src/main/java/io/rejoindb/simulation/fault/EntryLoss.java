@@ -64,14 +64,17 @@ public final class EntryLoss {
           .start(member, member.equals(survivor) ? copy : group.cluster().createVolume());
       group.scheduler().publishAddress(member);
     }
-    loop.schedule(FORCE_INTERVAL / 2, this::forceRecovery);
+    loop.schedule(FORCE_INTERVAL / 2, () -> forceRecovery(survivor));
   }
 
-  private void forceRecovery() {
+  /** Another member may have a log from before format 4, which the command line refuses. */
+  private void forceRecovery(Member survivor) {
     isUnderWay = !isStopped && group.cluster().listServingCores().isEmpty();
     if (isUnderWay) {
-      group.operator().forceRecover();
-      loop.schedule(FORCE_INTERVAL, this::forceRecovery);
+      if (group.scheduler().findResponsiveCore(survivor) != null) {
+        group.operator().forceRecover();
+      }
+      loop.schedule(FORCE_INTERVAL, () -> forceRecovery(survivor));
     }
   }
 }

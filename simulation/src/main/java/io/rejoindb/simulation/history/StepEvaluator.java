@@ -122,7 +122,22 @@ final class StepEvaluator {
             && step.proposalTimeMillis - firstUse.proposalTimeMillis + clockToleranceMillis
                 >= tokenWindowMillis
             && !Arrays.equals(encodeReply(step), encodeReply(firstUse));
-    return isForgotten ? state.forgetToken(operation.keyPartition, getToken(operation)) : state;
+    if (!isForgotten) {
+      return state;
+    }
+    // A group that has owned the slot before may have kept an even older result.
+    for (ModelState.TokenUse use :
+        state.listTokenUses(operation.keyPartition, getToken(operation))) {
+      Step olderUse = firstUses.get(use);
+      if (step.ownership.revision() > 0
+          && olderUse != null
+          && Arrays.equals(encodeReply(step), encodeReply(olderUse))) {
+        ModelState restored = state.restoreToken(operation.keyPartition, use);
+        firstUses.put(findTokenUse(restored, operation), olderUse);
+        return restored;
+      }
+    }
+    return state.forgetToken(operation.keyPartition, getToken(operation));
   }
 
   private static ModelState.@Nullable TokenUse findTokenUse(ModelState state, Operation operation) {

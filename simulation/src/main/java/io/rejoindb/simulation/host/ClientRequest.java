@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.host;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -67,6 +68,9 @@ public final class ClientRequest implements ProposalCallback, ReadCallback {
   /** Proposes an entry of the write executor, and passes the outcome on to {@code callback}. */
   public void proposeExecutorEntry(byte[] payload, ProposalCallback callback) {
     proposalCallback = callback;
+    if (session.equals(core.getSession())) {
+      core.proposedFormat = new GroupFormat(payload[0]);
+    }
     propose(WritePayloads.appendExecutorId(payload, id));
   }
 

@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.host;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.LeaderCounter;
@@ -136,9 +137,12 @@ public final class Cluster {
   /** Proposes a write that changes no record, past the request path. */
   public ClientRequest submitWrite(CoreHost core, ServingSession session, int paddingByteCount) {
     ClientRequest write = createRequest(core, session);
+    GroupFormat appliedFormat = core.getStorage().getRows().getFormat();
     write.propose(
         WritePayloads.createDirectPayload(
-            core.getStorage().getRows().getFormat(), write.getId(), paddingByteCount));
+            appliedFormat.isAtLeast(core.proposedFormat) ? appliedFormat : core.proposedFormat,
+            write.getId(),
+            paddingByteCount));
     return write;
   }
 

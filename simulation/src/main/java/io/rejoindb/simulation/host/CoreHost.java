@@ -9,6 +9,7 @@ import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
@@ -55,6 +56,10 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private @Nullable StandbyHint standby;
   private @Nullable Membership latestMembership;
   private @Nullable ClockAgreement clockAgreement;
+
+  /** The format of the write executor's last entry in this session. */
+  GroupFormat proposedFormat = GroupFormat.INITIAL;
+
   private long deadline;
   private long timerTime = NOT_SCHEDULED;
   private boolean passScheduled;
@@ -276,6 +281,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void onServingStarted(ServingSession newSession) {
     session = newSession;
+    proposedFormat = GroupFormat.INITIAL;
     recordDecision(() -> "serves in term " + newSession.term());
     cluster.notifyObservers(observer -> observer.onServingStarted(this, newSession));
   }

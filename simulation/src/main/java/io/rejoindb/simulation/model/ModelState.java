@@ -3,6 +3,7 @@ package io.rejoindb.simulation.model;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.resp.HashSlots;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,21 @@ public final class ModelState {
 
   public ModelState forgetToken(String partition, String token) {
     return addTokenUse(partition, token, List.of(), null);
+  }
+
+  /** Returns the uses of {@code token}, newest first. */
+  public List<TokenUse> listTokenUses(String partition, String token) {
+    List<TokenUse> uses = new ArrayList<>();
+    for (TokenUse use = findTokenUse(partition, token); use != null; use = use.previous) {
+      if (use.token.equals(token)) {
+        uses.add(use);
+      }
+    }
+    return uses;
+  }
+
+  public ModelState restoreToken(String partition, TokenUse use) {
+    return addTokenUse(partition, use.token, use.command, use.reply);
   }
 
   /** Returns a state whose records and tokens of {@code partition} are those of {@code source}. */
