@@ -203,6 +203,6 @@ final class Importer {
                 .selectSlots(assignment ->
                     context.group.equals(assignment.recipient())
                         && assignment.epoch() == move.epoch())
-                .intersects(move.slots()));
+                .intersects(current.slots()));
   }
 }
