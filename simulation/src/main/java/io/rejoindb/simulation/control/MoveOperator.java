@@ -81,6 +81,8 @@ public final class MoveOperator {
     long delay = random.drawLogUniform(10 * MICROSECOND, 20 * MILLISECOND);
     if (random.drawChance(abortProbability)) {
       scheduleCommand(delay, () -> abortMove(group));
+    } else if (random.drawChance(abortProbability)) {
+      scheduleCommand(delay, () -> claimSlots(drawSlots()));
     } else if (random.drawChance(0.2)) {
       scheduleCommand(delay, () -> startMove(group));
     }
