@@ -60,4 +60,5 @@ client writes reached 63 MiB/s in one group of that cluster. Nothing here was me
 - Only the target's leader checked its space, so a copy could fill a majority of the volumes. It now asks its followers. A check in the command was not enough, since a move outlives it.
 - Thirty-two exports and imports, and any number of drops, could take about as much as a small heap. The commands run one move per group, so the limit became four, which is simpler than
   reserving batches from the clients' budget.
+- `claim-slots --lost-group` with the number of a running group gave a slot two owners. It is now refused. And a group that really was lost could not be removed, which blocked every later `rebalance`.
 - `status` called a group healthy while it held every request for a confirmation.

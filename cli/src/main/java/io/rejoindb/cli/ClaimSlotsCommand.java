@@ -4,7 +4,6 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
-import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
@@ -47,9 +46,13 @@ final class ClaimSlotsCommand implements Callable<Integer> {
   public Integer call() {
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
-    if (lostGroups.contains(group)) {
-      throw new ConfigException("--lost-group must differ from --group, but both are " + group);
-    }
+    // A leader with an outdated group-changes file still waits for a removed group.
+    ClusterOptions.checkGroups(
+        client,
+        "--lost-group",
+        lostGroups.stream()
+            .filter(lost -> !client.getConfig().getLayout().isRemoved(lost))
+            .toList());
     RequestResult result =
         SlotClaims.sendClaim(client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
     if (!result.accepted()) {

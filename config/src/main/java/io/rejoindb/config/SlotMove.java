@@ -20,6 +20,9 @@ public record SlotMove(
     long epoch,
     Step step,
     int freezeNumber) {
+  /** A target stops an import that would leave less free space than this. */
+  public static final long MIN_AVAILABLE_BYTES = 256 << 20;
+
   /** The order is part of the disk format. */
   public enum Step {
     /** The source serves the slots while it copies them. */
@@ -37,6 +40,11 @@ public record SlotMove(
     READY,
     /** The group deletes the rows of slots that it has given away, or will not get. */
     DROPPING
+  }
+
+  /** Returns the free space that an import needs. Compaction makes a second copy of the rows. */
+  public static long computeNeededBytes(long sizeBytes) {
+    return 2 * sizeBytes + MIN_AVAILABLE_BYTES;
   }
 
   public SlotMove withStep(Step nextStep) {

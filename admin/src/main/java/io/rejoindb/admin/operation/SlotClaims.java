@@ -113,9 +113,20 @@ public final class SlotClaims {
     }
   }
 
-  /** Sends {@code claim} to the leader of {@code group}. */
+  /** Sends {@code claim} to the leader of {@code group}, unless a lost group might yet serve. */
   public static RequestResult sendClaim(
       AdminClient client, GroupId group, AdminAction.ClaimSlots claim) {
+    List<GroupId> lostGroups =
+        claim.lostGroups().stream().filter(client.getConfig().getLayout()::hasGroup).toList();
+    for (GroupView view : client.observeGroups(lostGroups)) {
+      List<Observation> runningReplicas =
+          view.findDataObservations(replica -> replica.status() != null || replica.isRejected());
+      if (!runningReplicas.isEmpty()) {
+        return RequestResult.reject(
+            "group %s is not lost: %s is running; recover that group, or stop all its replicas first"
+                .formatted(view.group(), runningReplicas.getFirst().name()));
+      }
+    }
     return client
         .observeGroup(group)
         .findLeader()

@@ -5,7 +5,6 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.SlotMove;
-import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
@@ -18,15 +17,19 @@ public final class GroupRemover {
   public static void removeGroup(AdminClient client, GroupId group, Poller poller)
       throws IOException {
     ClusterConfig config = client.getConfig();
-    OwnershipSurvey survey = OwnershipSurvey.waitForAllGroups(client, poller);
+    OwnershipSurvey survey =
+        OwnershipSurvey.waitUntil(client, current -> findObstacle(client, current, group), poller);
     survey.checkLayoutIsCurrent(client);
-    SlotOwnership ownership = survey.getOwnership(group);
-    if (!ownership.getOwnedSlots().isEmpty()) {
+    if (survey.hasLeader(group) && !survey.getOwnership(group).getOwnedSlots().isEmpty()) {
       throw new AdminException(
           "group %s owns slots %s; first run rebalance --empty-group %s"
-              .formatted(group, ownership.getOwnedSlots(), group));
+              .formatted(group, survey.getOwnership(group).getOwnedSlots(), group));
     }
     for (GroupId other : survey.getGroups()) {
+      if (survey.getOwnership(other).needsConfirmation()) {
+        throw new AdminException(
+            "group %s has yet to confirm its slots; see status".formatted(other));
+      }
       for (SlotMove move : survey.getOwnership(other).moves()) {
         if (other.equals(group) || move.peer().equals(group)) {
           throw new AdminException(
@@ -38,8 +41,20 @@ public final class GroupRemover {
     // The groups were asked at different moments, in between which a whole move could have run.
     Optional<String> missingOwner = survey.describeMissingOwners(SlotSet.ALL);
     if (missingOwner.isPresent()) {
-      throw new AdminException("the cluster lacks " + missingOwner.get());
+      throw new AdminException(
+          "the cluster lacks "
+              + missingOwner.get()
+              + "; if their group is gone for good, see claim-slots");
     }
     config.writeLayout(config.readCurrentLayout().withoutGroup(group));
+  }
+
+  /** A lost group needs no leader: it owns nothing if the others own every slot. */
+  private static Optional<String> findObstacle(
+      AdminClient client, OwnershipSurvey survey, GroupId group) {
+    return client.getConfig().getLayout().getGroups().stream()
+            .allMatch(other -> other.equals(group) || survey.hasLeader(other))
+        ? Optional.empty()
+        : survey.describeMissingLeaders();
   }
 }

@@ -19,9 +19,6 @@ import java.util.function.Supplier;
 
 /** Measures a cluster, and returns a validated plan. It changes nothing. */
 public final class MovePlanner {
-  /** Imported rows pass through the log and through compactions. */
-  private static final int SPACE_FACTOR = 2;
-
   private final AdminClient client;
   private final Supplier<Poller> pollerFactory;
   private final SlotMeasurements measurements = new SlotMeasurements();
@@ -137,14 +134,14 @@ public final class MovePlanner {
   }
 
   private static void checkSpace(OwnershipSurvey survey, List<PlannedMove> moves) {
-    Map<GroupId, Long> neededBytes = new TreeMap<>();
+    Map<GroupId, Long> incomingBytes = new TreeMap<>();
     moves.stream()
         .filter(move ->
             survey.getOwnership(move.target()).listMoves(move.slots()).stream()
                 .noneMatch(SlotMove::isImport))
-        .forEach(
-            move -> neededBytes.merge(move.target(), SPACE_FACTOR * move.sizeBytes(), Long::sum));
-    neededBytes.forEach((target, byteCount) -> {
+        .forEach(move -> incomingBytes.merge(move.target(), move.sizeBytes(), Long::sum));
+    incomingBytes.forEach((target, sizeBytes) -> {
+      long neededBytes = SlotMove.computeNeededBytes(sizeBytes);
       for (Observation replica : survey.getReplicas(target)) {
         long freeBytes =
             Optional.ofNullable(replica.status())
@@ -152,10 +149,11 @@ public final class MovePlanner {
                 .map(ResourceUsage::disk)
                 .map(ResourceUsage.Disk::freeBytes)
                 .orElse(Long.MAX_VALUE);
-        if (freeBytes < byteCount) {
+        if (freeBytes < neededBytes) {
           throw new AdminException(
-              "group %s needs %d free bytes on each volume, but %s has %d; nothing was moved"
-                  .formatted(target, byteCount, replica.name(), freeBytes));
+              "group %s needs %d MiB free on each volume, but %s has %d MiB; nothing was moved"
+                  .formatted(
+                      target, Math.ceilDiv(neededBytes, 1 << 20), replica.name(), freeBytes >> 20));
         }
       }
     });

@@ -7,6 +7,8 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotUsageReport;
@@ -18,6 +20,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,10 +72,11 @@ class SlotOperationsTest {
     cluster.slotUsage =
         new SlotUsageReport(3, List.of(new SlotUsageReport.SlotUsage(5, 0, 0, 0, 1, 1000)));
     cluster.getProcess("orders-1-3").usage =
-        new ResourceUsage(new ResourceUsage.Disk(0, 0, 1999, 9999), null, null, null);
+        new ResourceUsage(
+            new ResourceUsage.Disk(0, 0, (256 << 20) + 1999, 1 << 30), null, null, null);
 
     assertThatThrownBy(() -> planMove(SLOTS, TARGET))
-        .hasMessageContainingAll("needs 2000 free bytes", "orders-1-3 has 1999");
+        .hasMessageContainingAll("needs 257 MiB free", "orders-1-3 has 256 MiB");
   }
 
   @Test
@@ -124,6 +128,39 @@ class SlotOperationsTest {
     assertThatThrownBy(() -> runMoves(planMove(SLOTS, TARGET), aborted))
         .hasMessageContaining("was aborted: the disk is full");
     assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void sendsAClaimOnlyIfNoReplicaOfTheLostGroupRuns() {
+    var claim = new AdminAction.ClaimSlots(SLOTS, List.of(SOURCE));
+    cluster.getProcesses(SOURCE).stream()
+        .skip(1)
+        .filter(process -> process.kind == MemberKind.DATA)
+        .forEach(process -> process.running = false);
+
+    assertThat(SlotClaims.sendClaim(cluster.client, TARGET, claim).detail())
+        .contains("group 0 is not lost: orders-0-0 is running");
+    assertThat(cluster.sentActions).isEmpty();
+
+    source.running = false;
+    assertThat(SlotClaims.sendClaim(cluster.client, TARGET, claim).accepted()).isTrue();
+  }
+
+  @Test
+  void removesALostGroupOnceOthersOwnItsSlots() throws IOException {
+    SlotSet lostSlots = cluster.getProcess("orders-1-0").slots.ownership().getOwnedSlots();
+    cluster
+        .config
+        .getLayout()
+        .getMembers(TARGET)
+        .forEach(name -> cluster.stopProcess(name.value()));
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .hasMessageContaining("lacks a group that serves slots " + lostSlots);
+
+    setSourceOwnership(source.slots.ownership().assignSlots(lostSlots, 1, null));
+    GroupRemover.removeGroup(cluster.client, TARGET, createPoller());
+    assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
   }
 
   /** The source reports {@code result} from the third poll on. */

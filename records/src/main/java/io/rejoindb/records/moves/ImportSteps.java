@@ -34,8 +34,7 @@ final class ImportSteps {
           "the token window of group %s is %d ms, and the source's is %d ms"
               .formatted(context.group, windowMillis, request.tokenWindowMillis()));
     }
-    // Compaction needs room for a second copy.
-    long neededBytes = 2 * request.sizeBytes() + Importer.MIN_AVAILABLE_BYTES;
+    long neededBytes = SlotMove.computeNeededBytes(request.sizeBytes());
     if (space.availableBytes() < neededBytes) {
       return Importer.createSpaceRefusal(space, neededBytes);
     }

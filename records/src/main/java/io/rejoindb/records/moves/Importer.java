@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the batches of one import, and asks the source about the move whenever none arrives. */
 final class Importer {
-  /** A target stops an import that would leave less free space than this. */
-  static final long MIN_AVAILABLE_BYTES = 256 << 20;
-
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int ITEMS_PER_TASK = 8;
 
@@ -80,8 +77,8 @@ final class Importer {
 
   void importBatch(MoveRequest.Copy copy, Consumer<MoveReply> callback) {
     hasRecentBatch = true;
-    if (leastFreeSpace != null && leastFreeSpace.availableBytes() < MIN_AVAILABLE_BYTES) {
-      callback.accept(createSpaceRefusal(leastFreeSpace, MIN_AVAILABLE_BYTES));
+    if (leastFreeSpace != null && leastFreeSpace.availableBytes() < SlotMove.MIN_AVAILABLE_BYTES) {
+      callback.accept(createSpaceRefusal(leastFreeSpace, SlotMove.MIN_AVAILABLE_BYTES));
       return;
     }
     AtomicBoolean isAccepted = new AtomicBoolean();
