@@ -32,6 +32,7 @@ run.add_argument("--added-servers", nargs="+", required=True, metavar="HOST")
 run.add_argument("--at", type=float, required=True, help="the start, in seconds since the epoch")
 run.add_argument("--work-directory", type=Path, required=True)
 run.add_argument("--output-directory", type=Path, required=True)
+run.add_argument("--load-options", default="", help="further options of `rejoindb bench`, separated by spaces")
 for option, default, meaning in [
     ("--data-mib", 1024, "the size of the moving range"),
     ("--load-data", 45, "seconds in which to write that"),

@@ -93,6 +93,7 @@ class GrowthRun:
             f"--duration={self.compute_measured_seconds()}s",
             f"--measurements={self.output_directory / self.host}.measurements",
             *self.list_load_arguments(),
+            *self.options.load_options.split(),
         )
 
     def restart_members(self):
