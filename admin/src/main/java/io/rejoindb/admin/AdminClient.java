@@ -149,7 +149,9 @@ public final class AdminClient {
 
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
-    return new StatusCollector(config.getLayout(), gateway).observeGroups(groups);
+    List<GroupView> views = new StatusCollector(config.getLayout(), gateway).observeGroups(groups);
+    LayoutCheck.checkRecipients(config, views);
+    return views;
   }
 
   /** Returns the statistics of the replica that gave {@code target}, which must have an address. */

@@ -2,13 +2,18 @@ package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Compares the layout of a command's {@code cluster.toml} with that of each observed process. */
 final class LayoutCheck {
@@ -50,6 +55,20 @@ final class LayoutCheck {
         null,
         new StatusFailure(
             StatusFailure.Kind.OTHER_LAYOUT, "its cluster.toml has " + remote.dimensions()));
+  }
+
+  /** A command must not report on the cluster as a whole while it omits a group that has data. */
+  static void checkRecipients(ClusterConfig config, List<GroupView> views) {
+    views.stream()
+        .flatMap(view -> view.getOwnership().assignments().stream())
+        .flatMap(assignment -> Stream.ofNullable(assignment.recipient()))
+        .max(Comparator.naturalOrder())
+        .filter(group -> group.value() >= config.getLayout().getGroupIdLimit())
+        // A command that was running before the addition continues with its groups.
+        .filter(group -> group.value() >= config.readCurrentLayout().getGroupIdLimit())
+        .ifPresent(group -> {
+          throw config.createOutdatedError(group);
+        });
   }
 
   /** Without replicated settings, only the seats reveal an edit that every process has read. */

@@ -1,6 +1,7 @@
 package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,6 +104,13 @@ public final class ClusterConfig {
   public ClusterLayout readCurrentLayout() {
     return GroupChangesFile.readLayout(
         getGroupChangesFile(), layout.withChanges(GroupChanges.NONE));
+  }
+
+  /** Returns the error for a cluster that has {@code group}, which these files lack. */
+  public ConfigException createOutdatedError(GroupId group) {
+    return new ConfigException(
+        "the cluster has a group %s, so %s is outdated; use the file that add-groups wrote"
+            .formatted(group, getGroupChangesFile()));
   }
 
   /** Stores the group changes of {@code newLayout}, and returns the resulting configuration. */

@@ -108,9 +108,7 @@ public final class OwnershipSurvey {
             .max()
             .orElse(0);
     if (idLimit > client.getConfig().getLayout().getGroupIdLimit()) {
-      throw new ConfigException(
-          "the cluster has a group %d, so %s is outdated; use the file that add-groups wrote"
-              .formatted(idLimit - 1, client.getConfig().getGroupChangesFile()));
+      throw client.getConfig().createOutdatedError(new GroupId(idLimit - 1));
     }
   }
 

@@ -91,6 +91,16 @@ class SlotOperationsTest {
   }
 
   @Test
+  void refusesAStatusWhileTheFilesLackAGroupWithSlots() throws IOException {
+    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, new GroupId(3)));
+    assertThatThrownBy(cluster.client::getStatus).hasMessageContaining("group-changes is outdated");
+
+    cluster.config.writeLayout(cluster.config.getLayout().withAddedGroups(1));
+
+    assertThat(cluster.client.getGroupStatus(SOURCE).slots()).isEqualTo("10-5460");
+  }
+
+  @Test
   void refusesAMoveThatOverlapsARunningOne() {
     setSourceOwnership(source.slots.ownership().withMove(RUNNING_MOVE));
 
