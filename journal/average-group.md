@@ -108,6 +108,33 @@ That is less than the single gains suggested, and the first pair shows none. The
 
 In a warm profile, 45% of the core threads' samples and 71% of the log writers' are now in the kernel, and no Java method has 1%.
 
+## Where it all goes
+
+Per second, for 775 requests, from `perf record -e raw_syscalls:sys_enter` and an allocation profile:
+
+| Thread | Sleeps | Sends | Receives | Other system calls | Allocation, MB |
+| --- | --- | --- | --- | --- | --- |
+| The leader's core | 2,000 | 3,080 | 2,920 | 700 polls, 320 futex wakes | 6.4 in its process |
+| Each of three followers' cores that confirm reads | 810 | 690 | 680 | 150 futex wakes | 0.9 to 1.4 |
+| The fourth follower's core | 370 | 210 | 220 | 160 futex wakes | 1.0 |
+| The witness's core | 50 | 30 | 30 | 20 futex wakes | 0.4 |
+| Each of five log writers | 540 | | | 150 writes, 150 syncs, 140 eventfd writes, 270 futex calls | |
+| All appliers | 210 | | | 430 futex calls | |
+| The witness's writer | 80 | | | 100 | |
+
+A request thus costs 10 context switches, about 27 system calls and 15 KB. The C model has as many switches. Of the cores' 4,850 sleeps, 1,875 end with a
+read's confirmation, and about 700 with the log writer's hand-off; an idle group has 350. What exceeds the floor is the time per wake-up. Half of a core's is in the kernel: 23%
+in `send`, 20% in `epoll_pwait2` and 5% in `recv`. Ticks have 6%, the codec 6% and the request path 7%. On this ext4 without a journal, each sync also
+writes the inode, a tenth of the log writers' time.
+
+| Change | Result |
+| --- | --- |
+| A connection that opened under load leaves its bulk loop after 1 s, not 10 | The measurement's connections had stayed there: 0.075 cores and 930 switches/s |
+| Transparent huge pages | 0.96 against 1.27 cores, then 1.26 against 1.14, side by side on a contended host: undecided |
+| A tenth of the keys, so that hardly a read needs a worker | 1.11 against 1.11 cores: reading memtables on the loop was not built |
+
+After 20 s of warm-up, C2 still took 0.04 to 0.28 cores, more than in 0.1.0.
+
 ## Still open
 
 - A warm group's p99 is about 3 to 5 ms for writes where the floor is under 1 ms.

@@ -56,7 +56,17 @@ ran alternately on an idle 32 vCPU AMD EPYC VM, without a violation:
 
 In a single-threaded loop with warm caches, the histogram, the command counters and the slow log's check take 3 to 8 ns per request, and
 a hot-key sample 0.3 to 1 µs, once in about 1,000 requests. That is about 0.2% of a read's 3.8 µs of CPU. It leaves out cache misses, the clock,
-slot samples and contention for the lock of `HotKeys`. A profile of the leader at top load should decide it.
+slot samples and contention for the lock of `HotKeys`.
+
+Profiles of the leader at top load on a busy 32-vCPU VM gave the share of the histograms, command counters, slow log and samples,
+without the compiler threads. `HotKeys` alone had 1.1% under writes, because each eviction walked 128 linked entries. It now scans one array.
+
+| Load | All statistics, in two windows of 4 s | Of that, `HotKeys` |
+| --- | --- | --- |
+| 1,571,000 reads/s | 1.35%, 1.32% | 0.31%, 0.20% |
+| 136,000 writes/s | 0.93%, 1.01% | 0.36%, 0.40% |
+
+That is within the bound. A profile does not show the cache misses that the statistics cause in other code.
 
 ## Name resolution
 

@@ -91,3 +91,31 @@ would then fill the last quarter, and make far smaller requests wait. The first 
 It recurred in the first run on the busy VM, as a handover: "the leader is degraded: it waits 4 ms for a CPU". The longest GC pause
 was 95 ms, under the standby's 120 ms. The health model counted that wait twice, and again in the round trip; its weight is now 1.
 Three runs since had no leader change, and a p99 of 52 to 62 ms. The VM was less busy by then, so they do not prove the fix.
+
+## Elections under the generator
+
+Later, two runs of three on the idle VM ended in an election, and every run on the busy one. The standby waits 120 ms.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| One young collection copied 194 MB | Pauses of 137 and 142 ms on the idle VM, and 227 ms with a GC log | The young generation has at most 128 MiB. The longest pauses were then 46, 42 and 57 ms. |
+| The core copied an entry of megabytes into new memory for each follower | A wall-clock profile had it in that copy for over 90 ms | `FrameSlicer` sends it from the heap, 256 KiB at a time. The receiver allocates its buffer once. |
+
+With 64 MiB, top reads on 8 vCPUs fell to 800 and 782 thousand/s, from 950 and 843 without a bound and 914 and 882 with 128 MiB.
+`MaxTenuringThreshold=1` showed no gain. A batch of 32 KiB now also counts as a backlog, since a small write had waited behind the
+single large writes of all connections.
+
+Together, on the idle VM: no election, and a p99 of 54, 24 and 23 ms. Seed 3 had 31 ms before, and its maximum fell from 208 to 101.
+Seed 1 ends with seconds in which most writes take 50 to 100 ms, outside any pause; they were not traced. At a load average
+of over 50, the busy VM still had an election in every run.
+
+## Mass expiry
+
+A batch's lookups had no key, so they were fetched by dry runs of 128, one after another. With a key, one fetch serves all 512:
+a million keys beside `SCAN` took 20 s instead of 29 and 36, on 8 vCPUs. With two batches unapplied they took 15 s, on another such VM. The small
+requests' p99 was 15 and 10 ms before, then 13 and 16.
+
+`RANDOMKEY` now ends its scan once it has a live key. `RJ.RANGE` and `KEYS` still pass every expired key, on a worker. A page that ended early
+could be empty, which would break programs that read the latest row with `LIMIT 1 REVERSE`.
+
+Deferring a transaction's keyless reads to a short locked phase was considered, and not built. It would not bound a transaction of many `KEYS`.

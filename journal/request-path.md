@@ -89,9 +89,56 @@ one had finished. In two of the new runs, loading ended 1 to 2 s after the expir
 With the first version of the fetch (8bda1c2, on another VM), the first row was 146, 125 and 126 against 126, 158 and 162, and the last was 80, 102 and 73
 against 64, 80 and 84. A series with the second version decided nothing: its vCPUs waited up to 1,100 s for the host.
 
-## Still open
+## The regressions
 
-- Writes that mostly miss the cache lost a third of their top rate. The suspect is that a connection's fetch starts only at a miss, so it never overlaps
-  that connection's execution, as the old prefetcher did. The first version did not show the loss, so the forced admission to the cache is a suspect too.
-- A read costs 18 to 32% more CPU time. A profile had about 7% of the network threads in memory accounting; the rest was not found.
-- Hostile traffic of up to 200 connections gave small requests a p99 of 72 to 163 ms at 8bda1c2, on a busy machine. See [fairness.md](fairness.md).
+All profiles are from async-profiler on AMD EPYC VMs.
+
+### Reads
+
+The network threads' profile had the same shape as that of 0.1.0: 41% in the row cache, nearly all of it three dependent CPU cache misses.
+Much of the difference is elsewhere. In one 4 s window on 8 vCPUs, the standby's shadow had 5% of the group's samples, and C2 had 14% against 6% in 0.1.0.
+That is probably because 0.1.0's synthetic warm-up compiled the followers' code earlier.
+
+| Change | Result on 8 vCPUs |
+| --- | --- |
+| Prefetch 16 rows with opaque loads whose results are unused | None. The misses stayed in the lookup, so C2 apparently removes such loads. |
+| The same with stored results, for whole values | Executing reads fell from 48% of the network threads to 42% |
+| **The same for three cache lines of each row** | 34%, so a fifth less time per read on those threads; 6.0 against 7.1 µs for the group, under the profiler, once each |
+| **Busy connections take the worker loops in turn** | The rate had two modes, 250 to 295 and 420 to 520 thousand/s, probably because two connections' ids selected one loop. Six runs since, without the profiler and with huge pages, had 780 to 950. |
+
+On 32 vCPUs the rate then equaled that of 0.1.0: 2,199, 2,409 and 2,297 thousand/s against 2,253, 2,369 and 2,345. The CPU time was still 12 to 20% higher,
+which is not fully explained. After the [bound on the young generation](fairness.md#elections-under-the-generator) the rate was 2 to 8% lower.
+
+### Writes that miss the cache
+
+In both builds the workers' time rose fourfold during a run, and a profile of reads had 39% of it in futex calls under RocksDB's `get`.
+The new build had twice the workers on one malloc arena; it now has more arenas and larger caches. Choosing the keys of a fetch also
+copied every cached value, and threw an exception for every other key. Dry runs loaded their token streams with an iterator.
+These changes were measured only together, in thousands/s:
+
+| | Now | 0.1.0 |
+| --- | --- | --- |
+| 8 vCPUs, tmpfs, before the changes | 26 | 32 |
+| 8 vCPUs, tmpfs, 4 s | 49, 35, 39 | 40, 33, 34 |
+| 8 vCPUs, disk, 15 s | 63, 56, 52 | 52, 51, 52 |
+| 32 vCPUs, disk, 3 s | 29, 25, 78 | 85, 94, 93 |
+| 32 vCPUs, disk, 12 s | 57, 67, 56 | 73, 61, 58 |
+
+The fourth row looked like a larger regression. During the fifth, `vmstat` showed the disk falling from 1.3 to 2 GB/s to 0.5 for several seconds,
+in five runs of six. That began after about 22 GB, which the new build wrote sooner, and so probably within the 3 s.
+Overlapping a connection's fetch with its execution, the first suspect, was not built.
+
+### A new group's first seconds
+
+A p99 over 20 s asks whether the first backlog lasts 200 ms. Both builds stalled for about 160 ms, and 80 of those were the generator's own:
+it filled its pool of values after its clock had started. The rest of the difference was real. With the synthetic warm-up gone, a first leader
+interpreted its request path while C1 was saturated.
+
+| Change | Write p99 of the first 3 s on 8 vCPUs, ms | Without it | 0.1.0 |
+| --- | --- | --- | --- |
+| Netty's chunks come from malloc. Filling them was 9% of the leader's first second. | 136, 62, 97 | 168, 102, 101 | 33, 73, 41 |
+| An unused leader runs synthetic requests in its shadow, and the mirror is flushed every 5 ms, not for each request | 45, 68, 46 | 54, 75, 79 | 32, 38, 36 |
+| Transparent huge pages | 126, 107, 109 | 136, 62, 97 | |
+
+On an idle 32-vCPU VM, with one generator for both, the p99 of 20 s is now 5.7, 5.4 and 6.0 ms against 4.6, 5.5 and 4.9. On 8 vCPUs of a contended host it
+was still 44, 33 and 39 against 26, 23 and 12: replication starts cold, and so do the worker loops.
