@@ -115,7 +115,7 @@ public final class Campaign {
     Peer leader = leaderContact.findLeader();
     if (leader != null
         && leaderContact.isStandby(state.getSelf())
-        && !handoverRequestTimer.isRunning()) {
+        && !handoverRequestTimer.isRunning() && canCampaign()) {
       handoverRequestTimer.start(timing.electionTimeout());
       messenger.send(leader, createPreVoteRequest());
     }
