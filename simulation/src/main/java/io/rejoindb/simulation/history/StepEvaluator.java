@@ -90,7 +90,8 @@ final class StepEvaluator {
    * Returns the reply of {@code operation} in {@code state}, or null unless it only reads there.
    */
   @Nullable ReplyPattern evaluateRead(
-      CommittedPath path, Step step, ModelState state, Operation operation) {
+      CommittedPath path, Step step, ModelState stepState, Operation operation) {
+ModelState state = path.hasOtherGroups && operation.content.isCommand("RJ.ONCE") ? forgetAgedToken(operation.executions.getLast(), stepState) : stepState;
     ModelExecution model = createModel(state, step, operation);
     ReplyPattern reply = executeOperation(model, operation);
     return model.getState().equals(state)

@@ -32,13 +32,16 @@ final class VersionsNeverRepeat {
     var higher = observations.higherEntry(version);
     if (observations.put(version, new Observation(origin.ordinal(), path)) != null
         || (lower != null
-            && (!owners.hasForcedHistory() || lower.getValue().path.equals(path))
+            && isComparable(lower.getValue(), path)
             && lower.getValue().ordinal > origin.ordinal())
         || (higher != null
-            && (!owners.hasForcedHistory() || higher.getValue().path.equals(path))
+            && isComparable(higher.getValue(), path)
             && higher.getValue().ordinal < origin.ordinal())) {
       throw Violation.createFor(
           this, operation + " shows version " + version + ", which is repeated or out of order");
     }
   }
+
+/** Ordinals go back in a forced history, from which a move carries them into other paths. */
+private boolean isComparable(Observation other, CommittedPath path) { return path.hasOtherGroups ? !owners.hasForcedHistory() : other.path.equals(path); }
 }

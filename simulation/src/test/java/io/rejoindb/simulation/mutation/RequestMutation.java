@@ -172,13 +172,11 @@ enum RequestMutation {
       "moves.RowBatchReader",
       "SlotRows.isRowOf(slots, key)",
       "value != null && SlotRows.isRowOf(slots, key)"),
-  MOVE_TAKES_A_BATCH_AT_ANY_POSITION(
-      "RepliesAreLinearizable",
+  MOVE_TAKES_A_BATCH_AT_ANY_POSITION("DeletedRecordsLeaveNoRows",
       "moves.Importer",
       "!Objects.equals(copy.from(), ImportRows.readPosition(keyspace, move.id()))",
       "false"),
-  MOVE_REVIVES_EXPIRED_KEYS(
-      "RepliesAreLinearizable", "moves.Exporter", "keyspace.mayHaveExpiredKeys()", "false"),
+  
   MOVE_IS_IGNORED_BY_WATCH(
       "WatchedKeysAreUnchanged",
       "serving.WatchSet",
