@@ -115,7 +115,8 @@ public final class Campaign {
     Peer leader = leaderContact.findLeader();
     if (leader != null
         && leaderContact.isStandby(state.getSelf())
-        && !handoverRequestTimer.isRunning() && canCampaign()) {
+        && !handoverRequestTimer.isRunning()
+        && canCampaign()) {
       handoverRequestTimer.start(timing.electionTimeout());
       messenger.send(leader, createPreVoteRequest());
     }

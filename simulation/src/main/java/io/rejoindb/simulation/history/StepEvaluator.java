@@ -91,7 +91,10 @@ final class StepEvaluator {
    */
   @Nullable ReplyPattern evaluateRead(
       CommittedPath path, Step step, ModelState stepState, Operation operation) {
-ModelState state = path.hasOtherGroups && operation.content.isCommand("RJ.ONCE") ? forgetAgedToken(operation.executions.getLast(), stepState) : stepState;
+    ModelState state =
+        path.hasOtherGroups && operation.content.isCommand("RJ.ONCE")
+            ? forgetAgedToken(operation.executions.getLast(), stepState)
+            : stepState;
     ModelExecution model = createModel(state, step, operation);
     ReplyPattern reply = executeOperation(model, operation);
     return model.getState().equals(state)

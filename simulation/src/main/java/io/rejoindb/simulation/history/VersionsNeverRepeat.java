@@ -42,6 +42,8 @@ final class VersionsNeverRepeat {
     }
   }
 
-/** Ordinals go back in a forced history, from which a move carries them into other paths. */
-private boolean isComparable(Observation other, CommittedPath path) { return path.hasOtherGroups ? !owners.hasForcedHistory() : other.path.equals(path); }
+  /** Ordinals go back in a forced history, from which a move carries them into other paths. */
+  private boolean isComparable(Observation other, CommittedPath path) {
+    return path.hasOtherGroups ? !owners.hasForcedHistory() : other.path.equals(path);
+  }
 }

@@ -1,12 +1,12 @@
 package io.rejoindb.simulation.host;
 
-import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.kernel.Environment;
@@ -139,10 +139,16 @@ public final class Cluster {
   public ClientRequest submitWrite(CoreHost core, ServingSession session, int paddingByteCount) {
     ClientRequest write = createRequest(core, session);
     GroupFormat appliedFormat = core.getStorage().getRows().getFormat();
-    byte[] payload = WritePayloads.createDirectPayload(appliedFormat.isAtLeast(core.proposedFormat) ? appliedFormat : core.proposedFormat, write.getId(), paddingByteCount);
-// The log may have a later format than the store. A digest marker is valid in every format.
-if (session.startIndex().isAfter(core.getStorage().getRows().getAppliedIndex())) { System.arraycopy(EntryPayload.encodeDigestMarker(), 0, payload, 0, 2); }
-write.propose(payload);
+    byte[] payload =
+        WritePayloads.createDirectPayload(
+            appliedFormat.isAtLeast(core.proposedFormat) ? appliedFormat : core.proposedFormat,
+            write.getId(),
+            paddingByteCount);
+    // The log may have a later format than the store. A digest marker is valid in every format.
+    if (session.startIndex().isAfter(core.getStorage().getRows().getAppliedIndex())) {
+      System.arraycopy(EntryPayload.encodeDigestMarker(), 0, payload, 0, 2);
+    }
+    write.propose(payload);
     return write;
   }
 

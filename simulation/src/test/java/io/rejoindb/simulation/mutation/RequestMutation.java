@@ -172,11 +172,12 @@ enum RequestMutation {
       "moves.RowBatchReader",
       "SlotRows.isRowOf(slots, key)",
       "value != null && SlotRows.isRowOf(slots, key)"),
-  MOVE_TAKES_A_BATCH_AT_ANY_POSITION("DeletedRecordsLeaveNoRows",
+  MOVE_TAKES_A_BATCH_AT_ANY_POSITION(
+      "DeletedRecordsLeaveNoRows",
       "moves.Importer",
       "!Objects.equals(copy.from(), ImportRows.readPosition(keyspace, move.id()))",
       "false"),
-  
+
   MOVE_IS_IGNORED_BY_WATCH(
       "WatchedKeysAreUnchanged",
       "serving.WatchSet",
