@@ -133,7 +133,15 @@ writes the inode, a tenth of the log writers' time.
 | Transparent huge pages | 0.96 against 1.27 cores, then 1.26 against 1.14, side by side on a contended host: undecided |
 | A tenth of the keys, so that hardly a read needs a worker | 1.11 against 1.11 cores: reading memtables on the loop was not built |
 
-After 20 s of warm-up, C2 still took 0.04 to 0.28 cores, more than in 0.1.0.
+After 20 s of warm-up, C2 still took 0.04 to 0.28 cores, more than in 0.1.0. The final series ran on contended hosts, with 8 vCPUs:
+
+| Warm-up | Cores | 0.1.0 | Read p99, ms | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| 20 s | 1.60, 1.60, 1.13 | 1.56, 1.33, 0.64 | 9.9, 19, 2.5 | 11, 4.7, 1.1 |
+| 45 s | 1.04, 0.92, 1.02 | 0.99, 0.82, 0.96 | 4.8, 8.6, 4.8 | 3.5, 1.7, 2.8 |
+| 80 s | 0.52, 1.15, 1.12 | 0.55, 1.20, 1.21 | 1.07, 21, 30 | 1.23, 11, 7.9 |
+
+The read p99 was higher in seven pairs of nine. The generator's own lag was too, but the host may not explain all of it. An idle VM should decide.
 
 ## Still open
 
