@@ -83,5 +83,10 @@ failed six commands. Lettuce with eight synchronous callers, Jedis and redis-py 
 
 Only the last was built.
 
+A review looked for a rule with neither holes nor errors, and found none. A blocking pipeline and a shared connection can send the same bytes at the same
+times, and TCP does not tell whether the application has read the `MOVED`. Executing the write is a hole for the first, so a rule without holes must refuse it for
+both until the client proves that it has read a reply. Only `ASKING` is such a proof, and a client that does not answer `ASK` would get errors. The manual
+therefore lists the three ways in which a pipeline ends.
+
 The connection also kept only the slots of its latest pipeline. A write that was held across a pause lost its redirection when a later write was redirected,
 and was executed. Each request now keeps the redirections of its own pipeline.
