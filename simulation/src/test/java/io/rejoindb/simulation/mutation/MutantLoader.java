@@ -1,16 +1,5 @@
 package io.rejoindb.simulation.mutation;
 
-import static java.util.stream.Collectors.joining;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.util.ReferenceCounted;
-import io.rejoindb.config.GroupSettings;
-import io.rejoindb.consensus.Replica;
-import io.rejoindb.records.serving.RequestService;
-import io.rejoindb.resp.Reply;
-import io.rejoindb.simulation.invariant.FaultBound;
-import io.rejoindb.storage.Volume;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -22,12 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 
 /** Loads a second copy of all RejoinDB classes, in which some are compiled from patched source. */
 final class MutantLoader extends ClassLoader {
@@ -61,21 +47,7 @@ final class MutantLoader extends ClassLoader {
       URI uri = URI.create("string:///" + className.replace('.', '/') + ".java");
       units.add(SimpleJavaFileObject.forSource(uri, source));
     });
-    String classPath =
-        Stream.of(
-                Replica.class,
-                Volume.class,
-                RequestService.class,
-                Reply.class,
-                ByteBuf.class,
-                ReferenceCounted.class,
-                GroupSettings.class,
-                FaultBound.class,
-                Nullable.class,
-                Logger.class)
-            .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
-            .map(location -> Path.of(URI.create(location.toString())).toString())
-            .collect(joining(File.pathSeparator));
+    String classPath = System.getProperty("java.class.path");
     List<String> options = List.of("-proc:none", "-cp", classPath, "-d", classDirectory.toString());
     StringWriter errors = new StringWriter();
     if (!ToolProvider.getSystemJavaCompiler()

@@ -8,6 +8,11 @@ enum RequestMutation {
       "context.port().confirmRead(context.session(), this);",
       "onConfirmed(context.store().getAppliedIndex());"),
   REJECTED_READ_IS_FORGOTTEN("EveryRequestIsAnswered", "serving.ReadBarrier", "finish(false);", ""),
+  EVERY_REFUSAL_CLOSES_THE_CONNECTION(
+      "EveryRequestIsAnswered",
+      "server.frontend.PipelineRefusal",
+      "client.isQuitting |= !hasPaused;",
+      "client.isQuitting = true;"),
   EXECUTOR_STARTS_BEFORE_APPLY(
       "EntriesExtendTheCommittedState",
       "serving.WriteExecutor",
@@ -215,7 +220,8 @@ enum RequestMutation {
    * Returns a patch that takes effect while the system property {@link #getPropertyName} is true.
    */
   Patch createPatch() {
-    return new Patch("records." + className, original, replacement)
+    String qualifiedName = className.startsWith("server.") ? className : "records." + className;
+    return new Patch(qualifiedName, original, replacement)
         .addCondition("Boolean.getBoolean(\"" + getPropertyName() + "\")");
   }
 }
