@@ -109,12 +109,21 @@ public final class ForcedRecovery {
               .formatted(
                   rejections.getFirst().name(), view.group(), rejections.getFirst().failure()));
     }
-    return view.getResponders().stream()
-        .filter(responder -> responder.report().kind() == MemberKind.DATA)
+    List<GroupView.Responder> logHolders =
+        view.getResponders().stream()
+            .filter(responder -> responder.report().kind() == MemberKind.DATA)
+            .filter(responder -> responder.core().membership() != null)
+            .toList();
+    if (logHolders.isEmpty()) {
+      throw new AdminException(
+          "no running replica of group " + view.group() + " has a log to recover from");
+    }
+    return logHolders.stream()
         .filter(ForcedRecovery::hasSeatInOwnLog)
         .findFirst()
         .orElseThrow(() ->
             new AdminException(
-                "no running replica of group " + view.group() + " has a log to recover from"));
+                "the log of %s ends before replace-member added it to group %s; keep its volume, and start another member on its own volume, which then copies that log"
+                    .formatted(logHolders.getFirst().name(), view.group())));
   }
 }

@@ -103,6 +103,21 @@ class RecoveryOperationsTest {
   }
 
   @Test
+  void namesTheOnlyLogIfItEndsBeforeItsSeat() {
+    var newMember = cluster.getProcess("orders-0-3");
+    newMember.membership =
+        newMember.membership.replaceSeat(
+            new MemberName("orders-0-3"),
+            Seat.createAbsent(new MemberName("orders-0-9"), MemberKind.DATA));
+    List.of(0, 1, 2, 4).forEach(index -> cluster.stopProcess("orders-0-" + index));
+
+    assertThatThrownBy(() ->
+            new ForcedRecovery(cluster.client)
+                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
+        .hasMessageContaining("the log of orders-0-3 ends before replace-member added it");
+  }
+
+  @Test
   void forcesNoRecoveryWithoutTheLogOfAMemberThatRejectsTheRequest() {
     cluster.getProcess("orders-0-3").failureKind = StatusFailure.Kind.REJECTED;
 
