@@ -20,7 +20,7 @@ from pathlib import Path
 VALUE_KIB = 32
 HTTP_PORT_OFFSET = 2
 LAUNCHER = os.environ.get("REJOINDB", Path(__file__).resolve().parent.parent / "rejoindb")
-EVENT_KINDS = ("ELECTION_STARTED", "STEPPED_DOWN", "CHECK_IN_STARTED", "SNAPSHOT_FETCH_STARTED")
+EVENT_KINDS = ("ELECTION_STARTED", "STEPPED_DOWN", "PROCESS_STALLED", "SNAPSHOT_FETCH_STARTED")
 
 
 def fetch_lags(address_file):

@@ -21,8 +21,10 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
@@ -43,7 +45,7 @@ public final class Json {
 
   private static final Gson COMPACT =
       new GsonBuilder()
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .setFieldNamingStrategy(Json::translateName)
           .setStrictness(Strictness.STRICT)
           .serializeNulls()
           .disableHtmlEscaping()
@@ -90,6 +92,13 @@ public final class Json {
       String detail = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
       throw new IllegalArgumentException("invalid JSON: " + detail, e);
     }
+  }
+
+  /** Keeps the name that {@link Report#admission} has in the status of release 0.1.0. */
+  private static String translateName(Field field) {
+    return field.getDeclaringClass() == Report.class && field.getName().equals("admission")
+        ? "tenure"
+        : FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES.translateName(field);
   }
 
   private static <T> TypeAdapter<T> adaptUuid(Function<T, UUID> unwrap, Function<UUID, T> wrap) {

@@ -224,9 +224,8 @@ public final class GroupAnalysis {
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
-              "Start any of "
-                  + names
-                  + " on its own volume or an empty one, and repeat until it serves.");
+              adviseOnAwaitedMembers(obstacle.members())
+                  + "Only if a volume is gone for good, start its member on an empty one.");
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its members run on their own intact volumes: those of "

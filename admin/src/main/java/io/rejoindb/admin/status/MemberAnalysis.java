@@ -140,7 +140,7 @@ final class MemberAnalysis {
   }
 
   private String explainUnadmitted(Seat seat, Report report) {
-    if (report.tenure() != null && !seat.isListedIn(report.tenure().openedGenerations())) {
+    if (report.admission() != null && !seat.isListedIn(report.admission().openedGenerations())) {
       return "The group has since admitted another process of this name. This one counts for"
           + " nothing and exits when it learns that; check that the address file is up to date.";
     }

@@ -53,6 +53,33 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void advisesToReturnARefusedVolumeIfTooFewMembersAreUsable() {
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    FakeProcess refusing = cluster.getProcess("orders-0-2");
+    refusing.running = true;
+    refusing.state = ProcessStatus.State.REFUSED;
+    for (int index = 0; index < 5; index++) {
+      cluster.getProcess("orders-0-" + index).obstacle =
+          new RecoveryObstacle(
+              RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+              List.of(new MemberName("orders-0-2")),
+              "");
+    }
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice())
+        .startsWith("The wrong volume is attached to orders-0-2: restart each on its own.")
+        .endsWith("Only if a volume is gone for good, start its member on an empty one.");
+  }
+
+  @Test
+  void reportKeepsTheFieldNameOfTheFirstRelease() {
+    Observation observation =
+        cluster.observe(new MemberName("orders-0-0"), cluster.getProcess("orders-0-0").address);
+
+    assertThat(Json.format(observation.findCore(GROUP).orElseThrow())).contains("\"tenure\":");
+  }
+
+  @Test
   void groupWithUnconfirmedSlotsIsUnavailable() {
     SlotOwnership ownership = SlotOwnership.createInitial(List.of()).withNeedsConfirmation(true);
     cluster.getProcess("orders-0-0").slots = new SlotsReport(GROUP, true, ownership, List.of());

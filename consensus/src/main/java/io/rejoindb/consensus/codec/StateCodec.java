@@ -62,7 +62,7 @@ public final class StateCodec {
     out.writeList(report.generations(), ValueCodec::writeGenerationId);
     writeTerm(out, report.term());
     writePosition(out, report.lastPosition());
-    out.writeNullable(report.tenure(), StateCodec::writeAdmission);
+    out.writeNullable(report.admission(), StateCodec::writeAdmission);
     out.writeNullable(report.planId(), ValueCodec::writeHistoryId);
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);

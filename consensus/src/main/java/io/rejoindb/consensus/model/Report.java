@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a process says about itself and its volume.
  *
  * @param generations the volume's generation list; the last is the current generation
- * @param tenure null until the process is admitted. The name is part of the status JSON.
+ * @param admission null until the process is admitted
  * @param planId the history id of an installed bootstrap plan
  * @param leader the leader that the process hears from, which may be its own name
  * @param offer set by a donor and by the refused core beside it; never in peer protocol 1
@@ -24,7 +24,7 @@ public record Report(
     List<GenerationId> generations,
     Term term,
     LogPosition lastPosition,
-    @Nullable AdmissionRecord tenure,
+    @Nullable AdmissionRecord admission,
     @Nullable HistoryId planId,
     @Nullable MemberName leader,
     List<LossDeclaration> declarations,

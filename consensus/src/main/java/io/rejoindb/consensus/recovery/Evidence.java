@@ -122,7 +122,7 @@ final class Evidence {
 
   boolean isSuperseded(PeerTable.PeerReport other) {
     Report report = other.report();
-    return report.hasHistory(history) && latest.supersedes(other.name(), report.tenure());
+    return report.hasHistory(history) && latest.supersedes(other.name(), report.admission());
   }
 
   private boolean isValid(PeerTable.PeerReport other) {

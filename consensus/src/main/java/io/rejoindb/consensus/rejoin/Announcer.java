@@ -153,6 +153,6 @@ public final class Announcer {
         || !Objects.equals(report.standby(), last.standby())
         || !report.generation().equals(last.generation())
         || !Objects.equals(report.history(), last.history())
-        || !Objects.equals(report.tenure(), last.tenure());
+        || !Objects.equals(report.admission(), last.admission());
   }
 }

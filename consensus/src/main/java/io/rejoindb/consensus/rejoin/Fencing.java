@@ -99,7 +99,7 @@ public final class Fencing {
 
   private void sendSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null && committed.supersedes(peer.name(), report.tenure())) {
+    if (committed != null && committed.supersedes(peer.name(), report.admission())) {
       messenger.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }

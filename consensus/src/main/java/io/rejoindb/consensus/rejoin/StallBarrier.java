@@ -61,7 +61,7 @@ public final class StallBarrier {
     probeTimer.cancel();
     timers.requestTick();
     events.emitEvent(
-        ReplicaEvent.Kind.CHECK_IN_STARTED,
+        ReplicaEvent.Kind.PROCESS_STALLED,
         "the process was stalled for longer than the election timeout");
   }
 

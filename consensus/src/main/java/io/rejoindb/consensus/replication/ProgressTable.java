@@ -78,7 +78,7 @@ public final class ProgressTable {
         && seat.kind() == report.kind()
         && report.volumeUse() == VolumeUse.OWN
         && (report.history() == null || report.hasHistory(requireNonNull(state.getHistory())))
-        && !getLatestMembership().supersedes(peer.name(), report.tenure());
+        && !getLatestMembership().supersedes(peer.name(), report.admission());
   }
 
   public @Nullable Progress findProgress(Peer peer) {

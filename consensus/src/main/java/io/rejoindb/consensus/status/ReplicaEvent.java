@@ -53,7 +53,7 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     DECLARED_LOST,
     FORCED_RECOVERY,
     /** A stall barrier has begun. The name is part of the event log format. */
-    CHECK_IN_STARTED,
+    PROCESS_STALLED,
     STORAGE_STALLED,
     STORAGE_RESUMED
   }

@@ -190,12 +190,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
     } else {
-      reconsiderLoop();
+      updateLoopAssignment();
     }
   }
 
   /** Moves an idle connection now. Those to a standby would otherwise all move in the handover. */
-  void reconsiderLoop() {
+  void updateLoopAssignment() {
     if (reader.hasInput() || bulkDetector.isBulk() || loopSelector.findMoveTarget(loop) != null) {
       bulkDetector.finishPass(0, loop.getNanos());
       advance();

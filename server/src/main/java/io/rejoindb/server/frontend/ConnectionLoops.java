@@ -166,7 +166,7 @@ final class ConnectionLoops {
         () -> {
           if (sumWork() - startWork < LIGHT_WORK_PER_SECOND * COOLING_INTERVAL_SECONDS) {
             isLoadHeavy = false;
-            executeForEach(ClientConnection::reconsiderLoop);
+            executeForEach(ClientConnection::updateLoopAssignment);
           } else {
             scheduleCoolingCheck();
           }

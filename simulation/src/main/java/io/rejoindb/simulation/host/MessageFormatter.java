@@ -38,7 +38,7 @@ final class MessageFormatter {
         .formatted(
             report.generations(),
             report.lastPosition(),
-            report.tenure(),
+            report.admission(),
             report.leader(),
             report.flags());
   }
