@@ -27,7 +27,7 @@ Counts are of the run that found each.
 | 3 of 1,239, with the next two | A recovered group gave up its slots to a claim in progress, which then failed. | It surveys again until the claim has ended. |
 | | A release whose target had lost the import stayed forever, also after other groups had adopted the slots. | The source drops its rows once the slots have other owners. |
 | | An incomplete import was kept as "the only copy". With a release at another group, each refused the other's claim. | Only a complete import is kept. |
-| 6 of 121,562 | Unrelated to moves: a standby asked for a handover with a pre-vote after it had opened a new generation for a recovery. | The request has the conditions of a campaign. It has no scripted test; the six seeds pass. |
+| 6 of 121,562 | Unrelated to moves: a standby asked for a handover with a pre-vote after it had opened a new generation for a recovery. | The request has the conditions of a campaign. `RECOVER_UNDER_DELAYED_LEADER` showed it in one of four seeds. |
 
 ## False alarms
 

@@ -65,6 +65,7 @@ public enum Scenario {
   DELAY_LEADER(5, 1, SlowLeaderScenarios::delayLeader),
   DELAY_LEADER_THAT_CANNOT_HAND_OVER(3, 1, SlowLeaderScenarios::delayLeaderThatCannotHandOver),
   DELAY_LEADER_AFTER_NEEDLESS_CHANGE(5, 1, SlowLeaderScenarios::delayLeaderAfterNeedlessChange),
+  RECOVER_UNDER_DELAYED_LEADER(5, 0, SlowLeaderScenarios::recoverUnderDelayedLeader),
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),

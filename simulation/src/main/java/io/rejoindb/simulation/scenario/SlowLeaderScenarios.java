@@ -13,6 +13,8 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.Counters;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.network.Links;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Traces with a leader that is slow or silent. */
@@ -87,6 +89,32 @@ final class SlowLeaderScenarios {
         "the leader hands over",
         counters.getCount(ReplicaEvent.Kind.TRANSFER_STARTED) > transferCount);
     script.check("nobody campaigns against it", !hasCampaigned.get());
+    script.requireWrite();
+  }
+
+  /** The standby asks for a handover in vain, and must stop once it has opened a new generation. */
+  static void recoverUnderDelayedLeader(Script script) {
+    Cluster cluster = script.getGroup().cluster();
+    CoreHost leader = cluster.listServingCores().getFirst();
+    List<String> requesters = new ArrayList<>();
+    script.dropMessages((sender, _, message) -> {
+      if (message instanceof Message.VoteRequest) {
+        requesters.add(sender.name().value());
+      }
+      return message instanceof Message.VoteRequest || message instanceof Message.TimeoutNow;
+    });
+    cluster
+        .getNetwork()
+        .getLinks()
+        .setSendDelay(leader.getProcess().getAddress(), 25 * MILLISECOND);
+    script.require("the standby asks for a handover", () -> !requesters.isEmpty());
+
+    script.partition(requesters.getFirst());
+    String others = "BCDE".replace(requesters.getFirst(), "");
+    script.cutPower(others);
+    script.restart(others);
+    cluster.getEnvironment().loop().runFor(SECOND / 2);
+    cluster.getNetwork().healLinks();
     script.requireWrite();
   }
 
