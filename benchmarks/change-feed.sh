@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: change-feed.sh CONSUMERS SECONDS [BENCH_OPTION...]
 # Runs `rejoindb bench` on a temporary cluster while consumers follow its feed, and prints their lag.
+# With ARCHIVE=1, an archiver runs too, and the end of its archive is printed during the load.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 . "$root/scripts/find-jdk.sh"
@@ -22,5 +23,15 @@ for _ in $(seq "$consumer_count"); do
     "$root/acceptance/src/test/java/io/rejoindb/acceptance/feed/FeedLagBenchmark.java" \
     "$config" 9 $((seconds - 2)) &
 done
+if [ -n "${ARCHIVE:-}" ]; then
+  sleep 2 # The secrets are written after cluster.toml.
+  "$root/rejoindb" archive --config "$config" --directory "$directory/backups" &
+  archiver_pid=$!
+  disown
+  trap 'kill -KILL "$archiver_pid"; rm -rf "$directory"' EXIT
+  sleep $((seconds + 6))
+  "$root/rejoindb" restore --backup "$directory/backups" --time 9999-01-01T00:00Z \
+    --directory "$directory/restored" || date --utc '+It is now %FT%T.%3NZ' >&2
+fi
 wait "$bench_pid"
 wait

@@ -58,6 +58,14 @@ final class RestoreCommand implements Callable<Integer> {
       description = "A cluster.toml whose settings replace those of the backup.")
   @Nullable Path settingsFile;
 
+  @Option(
+      names = "--parallel",
+      converter = PositiveIntegerConverter.class,
+      defaultValue = "4",
+      paramLabel = "COUNT",
+      description = "How many groups to restore at once (default: ${DEFAULT-VALUE}).")
+  int parallelism;
+
   @Mixin BasePortOption basePort;
 
   @Override
@@ -69,7 +77,7 @@ final class RestoreCommand implements Callable<Integer> {
             point.selectPoint(),
             directory,
             new ClusterRestore.Options(
-                name, settings, basePort.value, !skipsVolumes, report::printProgress));
+                name, settings, basePort.value, !skipsVolumes, parallelism, report::printProgress));
     Restored restored =
         new Restored(
             result.config().getClusterId(),

@@ -1,9 +1,13 @@
 package io.rejoindb.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.cli.transfer.RecordSelection;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** {@code --group} and {@code --prefix}. */
@@ -18,9 +22,13 @@ final class SelectionOptions {
       names = "--prefix",
       paramLabel = "TEXT",
       description = "Only the keys that start with this text.")
-  String prefix = "";
+  @Nullable String prefix;
 
   RecordSelection createSelection() {
-    return new RecordSelection(groups.stream().distinct().toList(), prefix);
+    // An unset shell variable must not widen a restore to the whole cluster.
+    if ("".equals(prefix)) {
+      throw new ConfigException("--prefix is empty; omit it to select all keys");
+    }
+    return new RecordSelection(groups.stream().distinct().toList(), requireNonNullElse(prefix, ""));
   }
 }

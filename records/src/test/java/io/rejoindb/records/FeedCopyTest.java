@@ -20,6 +20,7 @@ import io.rejoindb.resp.feed.RecordMirror;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,10 +53,7 @@ class FeedCopyTest {
         group.call("HSET {t}%s %s%d %s".formatted(name, name, field, PAGE_VALUE));
       }
     }
-    LogPosition start = group.log.getLast().position();
-    cursor =
-        new FeedCursor.Stream(
-            new GroupId(0), 0, new HistoryId(new UUID(0, 0)), start, start, SlotSet.ALL, null);
+    startAtLogEnd();
     readBatch(0);
     while (!mirror.getRecords().containsKey("{t}b")) {
       readBatch(null);
@@ -79,6 +77,26 @@ class FeedCopyTest {
                     new LogicalState.KeyState(
                         record.version(), record.expiryTime(), record.value(), record.fields())));
     assertThat(mirrored).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
+  }
+
+  @Test
+  void copyReadsNoRowsOfSlotsThatTheSnapshotHasReleased() {
+    group.call("SET {t}a 1");
+    group.keyspace.setOwnership(
+        group.keyspace.getOwnership().assignSlots(SlotSet.ALL, 1, new GroupId(1)), SlotSet.ALL);
+    group.commitEntry();
+    startAtLogEnd();
+
+    readBatch(0);
+
+    assertThat(mirror.getRecords()).isEmpty();
+  }
+
+  private void startAtLogEnd() {
+    LogPosition start = group.log.getLast().position();
+    cursor =
+        new FeedCursor.Stream(
+            new GroupId(0), 0, new HistoryId(new UUID(0, 0)), start, start, SlotSet.ALL, null);
   }
 
   private ChangeBatch.State readBatch(@Nullable Integer copySlot) {

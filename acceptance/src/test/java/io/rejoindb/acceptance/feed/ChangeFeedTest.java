@@ -237,8 +237,7 @@ class ChangeFeedTest {
     return task.get();
   }
 
-  private static Cli.Result moveSlotsAndKillLeader(LocalCluster cluster, GroupId target)
-      throws Exception {
+  static Cli.Result moveSlotsAndKillLeader(LocalCluster cluster, GroupId target) throws Exception {
     MemberName leader = cluster.waitForLeader(target);
     try (Cli move =
         Cli.start(

@@ -36,6 +36,10 @@ final class CheckedConsumer {
     feed = client.resumeFeed(feed.getCursor());
   }
 
+  Map<String, MirroredRecord> getRecords() {
+    return mirror.getRecords();
+  }
+
   void catchUp() throws InterruptedException {
     for (long startNanos = System.nanoTime(); !feed.hasReached(startNanos); ) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))

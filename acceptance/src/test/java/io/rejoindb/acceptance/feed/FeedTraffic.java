@@ -126,7 +126,7 @@ final class FeedTraffic implements AutoCloseable {
     return Integer.toString(random.nextInt(10_000, 100_000)).repeat(length / 5);
   }
 
-  private static byte[][] encodeWords(List<?> words) {
+  static byte[][] encodeWords(List<?> words) {
     return words.stream().map(word -> word.toString().getBytes(UTF_8)).toArray(byte[][]::new);
   }
 

@@ -2,11 +2,13 @@ package io.rejoindb.acceptance.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
+import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
@@ -149,6 +151,10 @@ class PointInTimeRestoreTest {
     startArchiver();
     archiver.getProcess().destroyForcibly().waitFor();
 
+    assertThat(
+            Cli.run("restore-records", "--config=" + configFile, "--backup=" + backups, "--prefix=")
+                .errorOutput())
+        .contains("--prefix is empty");
     assertThat(restorePrefix(time.minusSeconds(3600)).errorOutput())
         .contains("no complete backup from before");
     assertThat(restorePrefix(time.plusSeconds(3600)).errorOutput())
@@ -272,10 +278,13 @@ class PointInTimeRestoreTest {
     }
     startArchiver();
     archiver.waitForOutput("Group 0: GAP");
+    CheckedConsumer consumer = new CheckedConsumer(client, ChangeFeed.Start.NOW);
     cluster.addGroups(3);
     archiver.waitForOutput("Group 2: current");
     moveSlots(2);
     client.execute(Commands.set("{b}order:2", "2"));
+    consumer.catchUp();
+    assertThat(consumer.getRecords()).containsOnlyKeys("{b}order:2");
     Instant time = waitForNextSecond();
     List.of("{b}order:1", "{b}order:2").forEach(key -> client.execute(Commands.delete(key)));
     archiver.getProcess().destroyForcibly().waitFor();
@@ -283,15 +292,83 @@ class PointInTimeRestoreTest {
 
     assertThat(restorePrefix(gapTime).errorOutput()).contains("does not cover", "are missing");
     assertThat(restorePrefix(time).toString()).contains("2 written");
+
+    Path outdatedConfig =
+        Files.copy(configFile, clusters.createDirectory().resolve(ClusterConfig.FILE_NAME));
+    for (String name : List.of("secrets", "addresses")) {
+      Files.createSymbolicLink(
+          outdatedConfig.resolveSibling(name), configFile.resolveSibling(name).toAbsolutePath());
+    }
+    archiver.getProcess().destroyForcibly().waitFor();
+    try (Cli outdated = Cli.start("archive", "--config", outdatedConfig, "--directory", backups)) {
+      outdated.waitForOutput("moved to group 2, which group-changes lacks");
+    }
+
+    Directories.deleteTree(backups.resolve("archive/group-2"));
+    assertThat(
+            Cli.run(
+                    "export",
+                    "--backup=" + backups,
+                    "--time=" + time,
+                    "--group=2",
+                    "--directory=" + clusters.createDirectory())
+                .errorOutput())
+        .contains("the archive of group 2 does not cover");
+  }
+
+  @Test
+  void writesThatAForcedRecoveryLostAreRestored() throws Exception {
+    startArchiver();
+    String cursor = client.openFeed(ChangeFeed.Start.NOW).getCursor();
+    client.execute(Commands.set("{b}order:kept", "1"));
+    List<MemberName> members = cluster.getLayout().getMembers(GROUP);
+    MemberName survivor = cluster.waitForLeader(GROUP);
+    cluster.kill(List.of(survivor));
+    client.execute(Commands.set("{b}order:lost", "2"));
+    Instant time = Instant.now();
+    archiver.getProcess().destroyForcibly().waitFor();
+    startArchiver();
+    List<MemberName> lostMembers = members.stream().filter(name -> !name.equals(survivor)).toList();
+    cluster.kill(lostMembers);
+    Instant outageTime = Instant.now().plusMillis(100);
+    for (MemberName name : lostMembers) {
+      cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
+    }
+    cluster.start(members);
+    cluster.waitUntil(GROUP, status -> status.advice().contains("force-recover"));
+    Cli.assertSucceeds("force-recover", "--config", configFile, "--accept-data-loss");
+    archiver.waitForOutput("Wrote backup-000002");
+    assertThat(client.execute(Commands.exists("{b}order:lost"))).isFalse();
+
+    assertThatThrownBy(
+            () -> {
+              try (ChangeFeed feed = client.resumeFeed(cursor)) {
+                var _ = feed.poll(LocalCluster.TIMEOUT);
+              }
+            })
+        .hasMessageStartingWith("CURSORINVALID");
+    assertThat(restorePrefix(time).toString()).contains("1 written, 0 deleted, 1 kept");
+    String refusal = restorePrefix(outageTime).errorOutput().strip();
+    assertThat(refusal).contains("it ends at");
+    Instant endTime = Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+    assertThat(restorePrefix(endTime).toString()).contains("0 written, 0 deleted, 2 kept");
   }
 
   private void startArchiver() throws Exception {
-    archiver =
-        clusters.closeLater(Cli.start("archive", "--config", configFile, "--directory", backups));
+    archiver = startArchiver(clusters, cluster, backups);
+  }
+
+  /** Returns once the archive of every group is current. */
+  static Cli startArchiver(Clusters clusters, LocalCluster cluster, Path backups) throws Exception {
+    Cli archiver =
+        clusters.closeLater(
+            Cli.start(
+                "archive", "--config", cluster.getConfig().getFile(), "--directory", backups));
     cluster
         .getLayout()
         .getGroups()
         .forEach(group -> archiver.waitForOutput("Group " + group + ": current"));
+    return archiver;
   }
 
   private State recordStateAfter(Callable<?> action) throws Exception {

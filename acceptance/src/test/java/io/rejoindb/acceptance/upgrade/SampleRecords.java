@@ -39,7 +39,7 @@ record SampleRecords(RejoinClient client, String tag) {
     incrementWithBothTokenKinds();
   }
 
-  void assertIntact() {
+  void assertValuesIntact() {
     assertThat(readValue("string")).isEqualTo("text");
     assertThat(readValue("binary")).isEqualTo(BINARY_VALUE);
     assertThat(readValue("empty")).isEmpty();
@@ -48,6 +48,10 @@ record SampleRecords(RejoinClient client, String tag) {
         .isEqualTo(Reply.integer(EXPIRY_TIME_MILLIS));
     assertThat(readFields("small-hash")).isEqualTo(Map.of("state", "packed", "weight", "7"));
     assertThat(readFields("large-hash")).isEqualTo(createLargeHash());
+  }
+
+  void assertIntact() {
+    assertValuesIntact();
     assertThat(client.execute(Commands.getVersion(getKey("string"))))
         .hasToString(readValue("version"));
     incrementWithBothTokenKinds();

@@ -95,6 +95,17 @@ class SampleVolumesTest {
         directory.resolve(ClusterConfig.FILE_NAME),
         LocalOptions.create(Cli.getLauncher(), directory),
         true);
+
+    LocalCluster other = clusters.start(clusters.create(LAYOUT, 0, Map.of()));
+    assertThat(
+            Cli.assertSucceeds(
+                "restore-records", "--config", other.getConfig().getFile(), "--backup", backups))
+        .contains("22 written");
+    RejoinClient client = clusters.connect(other);
+    for (String tag : TAGS) {
+      new SampleRecords(client, tag).assertValuesIntact();
+      new ChunkedSampleRecords(client, tag).assertIntact();
+    }
   }
 
   /** The archive that this leaves in {@code target} is the one to check in for a new format. */

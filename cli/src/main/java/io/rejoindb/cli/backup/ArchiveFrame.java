@@ -7,6 +7,7 @@ import io.rejoindb.consensus.codec.EntryCodec;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.server.volume.ArchiveReply;
 import java.nio.ByteBuffer;
@@ -28,6 +29,12 @@ record ArchiveFrame(
 
   LogPosition getLastPosition() {
     return entries.isEmpty() ? after : entries.getLast().position();
+  }
+
+  /** {@code index} is that of {@code after} or of an entry. */
+  LogPosition getPosition(LogIndex index) {
+    int count = Math.toIntExact(index.value() - after.index().value());
+    return count == 0 ? after : entries.get(count - 1).position();
   }
 
   byte[] encode() {

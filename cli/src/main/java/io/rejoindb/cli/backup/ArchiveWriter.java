@@ -2,8 +2,13 @@ package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.server.volume.ArchiveReply;
@@ -16,7 +21,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +35,61 @@ final class ArchiveWriter {
   private static final int SEGMENT_BYTES = 8 << 20;
 
   private final GroupArchive archive;
+  private final LogIndex startIndex;
   private LogPosition position;
+  private @Nullable SlotOwnership ownership;
   private @Nullable Path segment;
   private long segmentBytes;
   private long coveredMillis;
 
-  ArchiveWriter(GroupArchive archive, LogPosition position) {
+  private ArchiveWriter(GroupArchive archive, LogPosition position) throws IOException {
     this.archive = archive;
     this.position = position;
+    startIndex = archive.findStartIndex();
+    ownership = archive.findLastOwnership();
+  }
+
+  /**
+   * Continues the archive, or else {@code backup}, or else starts at {@code logEnd}. It reads a
+   * whole segment, and so runs for one group at a time.
+   */
+  static synchronized ArchiveWriter resumeArchive(
+      GroupArchive archive, @Nullable GroupBackup backup, LogPosition logEnd) throws IOException {
+    Optional<LogPosition> position = archive.findLastPosition();
+    if (position.isPresent()) {
+      return new ArchiveWriter(archive, position.get());
+    }
+    return startArchive(archive, LogIndex.ZERO, backup, logEnd);
+  }
+
+  /**
+   * Starts anew, at {@code backup} if that is beyond {@code gapIndex}, and otherwise at {@code
+   * logEnd}.
+   */
+  static ArchiveWriter startArchive(
+      GroupArchive archive, LogIndex gapIndex, @Nullable GroupBackup backup, LogPosition logEnd)
+      throws IOException {
+    LogPosition position =
+        backup != null && backup.includesEntry(archive.historyId(), gapIndex.next())
+            ? backup.position()
+            : logEnd;
+    createFile(archive, archive.getFile(position.index(), GroupArchive.START_SUFFIX));
+    return new ArchiveWriter(archive, position);
+  }
+
+  /**
+   * Returns whether the entries that are appended now can be replayed on {@code backup}.
+   * Thread-safe.
+   */
+  boolean continuesBackup(@Nullable GroupBackup backup) {
+    return backup != null && backup.includesEntry(archive.historyId(), startIndex);
+  }
+
+  /** Returns the groups to which the archived entries have released slots. */
+  Stream<GroupId> listRecipients() {
+    return ownership == null
+        ? Stream.empty()
+        : ownership.assignments().stream().map(SlotAssignment::recipient).filter(Objects::nonNull);
   }
 
   ArchiveRequest createNextRequest() {
@@ -45,8 +100,10 @@ final class ArchiveWriter {
   void appendReply(ArchiveReply reply) throws IOException {
     Path file = segment != null ? segment : createSegment();
     for (LogEntry entry : reply.entries()) {
-      if (LoggedState.findOwnership(entry) != null) {
+      SlotOwnership changed = LoggedState.findOwnership(entry);
+      if (changed != null) {
         writeOwnership(entry);
+        ownership = changed;
       }
     }
     ArchiveFrame frame =
@@ -65,7 +122,6 @@ final class ArchiveWriter {
   }
 
   private Path createSegment() throws IOException {
-    Files.createDirectories(archive.getDirectory());
     Path file =
         IntStream.iterate(0, number -> number + 1)
             .mapToObj(number ->
@@ -75,13 +131,18 @@ final class ArchiveWriter {
             .filter(Files::notExists)
             .findFirst()
             .orElseThrow();
-    Files.createFile(file);
+    createFile(archive, file);
+    segmentBytes = 0;
+    return file;
+  }
+
+  private static void createFile(GroupArchive archive, Path file) throws IOException {
+    Files.createDirectories(archive.getDirectory());
+    Files.write(file, new byte[0]);
     for (Path child = file; !child.equals(archive.backups()); ) {
       child = requireNonNull(child.getParent());
       TextFiles.syncDirectory(child);
     }
-    segmentBytes = 0;
-    return file;
   }
 
   private void writeOwnership(LogEntry entry) throws IOException {

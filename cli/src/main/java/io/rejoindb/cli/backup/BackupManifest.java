@@ -1,5 +1,6 @@
 package io.rejoindb.cli.backup;
 
+import io.rejoindb.consensus.model.LogIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -39,7 +40,8 @@ public record BackupManifest(
    * One group's checkpoint.
    *
    * @param position the last entry that it holds, which is committed
-   * @param timeMillis its logged clock
+   * @param timeMillis when it was taken, and at least its logged clock. That alone may predate
+   *     writes that a forced recovery has lost.
    * @param ownership null in a backup of release 0.1.0
    * @param transferredBytes what was not already in the previous backup
    */
@@ -56,6 +58,10 @@ public record BackupManifest(
       requireNonNull(historyId, "history_id is missing");
       requireNonNull(position, "position is missing");
       files = List.copyOf(files);
+    }
+
+    boolean includesEntry(HistoryId history, LogIndex index) {
+      return historyId.equals(history) && position.index().isAtLeast(index);
     }
 
     Optional<BackupFile> findFile(ImageFile file) {
@@ -102,7 +108,7 @@ public record BackupManifest(
     return ownership;
   }
 
-  /** Returns whether the backup is known to have no write after {@code time}. */
+  /** Returns whether the backup is known to be from before {@code time}. */
   boolean isUsableAt(Instant time) {
     return groups.stream()
         .allMatch(

@@ -5,22 +5,20 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.server.volume.ArchiveReply;
-import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.disk.PrivateFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -35,13 +33,15 @@ public final class ClusterArchiver {
   /** Below the time for which a leader keeps entries in memory for its readers. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  private static final Duration BACKUP_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  private record Task(GroupArchiver archiver, Future<?> result) {}
 
   private final Supplier<AdminClient> adminOpener;
   private final Path backups;
   private final ClusterBackup.Options options;
   private final PeerClient peers;
-  private final Set<GroupId> groupsWithoutBackup = ConcurrentHashMap.newKeySet();
+  private final Map<GroupId, Task> tasks = new HashMap<>();
   private volatile AdminClient admin;
   private volatile Map<GroupId, GroupBackup> latestBackups = Map.of();
 
@@ -77,44 +77,58 @@ public final class ClusterArchiver {
   }
 
   private void superviseGroups(ExecutorService threads) throws IOException, InterruptedException {
-    Map<GroupId, Future<?>> tasks = new HashMap<>();
     String backupName = "";
     while (true) {
       backupName = readLatestBackup(backupName);
       boolean needsBackup = false;
+      boolean haveAllStarted = true;
       for (GroupId group : admin.getConfig().getLayout().getGroups()) {
-        GroupBackup backup = latestBackups.get(group);
-        needsBackup |= backup == null || groupsWithoutBackup.contains(group);
-        Future<?> task = tasks.get(group);
-        if (task != null && task.state() == Future.State.FAILED) {
+        Task task = tasks.computeIfAbsent(group, _ -> startTask(group, threads));
+        if (task.result.state() == Future.State.FAILED) {
+          Throwable cause = task.result.exceptionNow();
           throw new AdminException(
-              "cannot archive group " + group + ": " + task.exceptionNow(), task.exceptionNow());
+              "cannot archive group %s in %s: %s".formatted(group, backups, cause), cause);
         }
-        if (task == null && backup != null) {
-          GroupArchive archive = new GroupArchive(backups, group, backup.historyId());
-          ArchiveWriter writer =
-              new ArchiveWriter(archive, archive.findLastPosition().orElse(backup.position()));
-          tasks.put(
-              group,
-              threads.submit(() -> {
-                archiveGroup(group, writer);
-                return group;
-              }));
-        }
+        haveAllStarted &= task.archiver.hasStarted();
+        needsBackup |= !task.archiver.continuesBackup(latestBackups.get(group));
       }
-      Thread.sleep(POLL_INTERVAL);
       try {
-        admin = adminOpener.get();
-        if (needsBackup) {
+        if (needsBackup && haveAllStarted) {
           options
               .progress()
               .accept("Wrote " + ClusterBackup.createBackup(admin, backups, options).name());
         }
-      } catch (AdminException | ConfigException | IOException failure) {
-        options.progress().accept("Will try again: " + failure.getMessage());
-        Thread.sleep(BACKUP_RETRY_DELAY);
+      } catch (AdminException | ConfigException | IOException | UncheckedIOException failure) {
+        waitAfterFailure(failure);
       }
+      Thread.sleep(POLL_INTERVAL);
+      reloadConfig();
     }
+  }
+
+  private void reloadConfig() throws InterruptedException {
+    try {
+      AdminClient reopened = adminOpener.get();
+      peers.reloadConfig(reopened.getConfig());
+      admin = reopened;
+    } catch (ConfigException failure) {
+      waitAfterFailure(failure);
+    }
+  }
+
+  private void waitAfterFailure(Exception failure) throws InterruptedException {
+    options.progress().accept("Will try again: " + failure.getMessage());
+    Thread.sleep(RETRY_DELAY);
+  }
+
+  private Task startTask(GroupId group, ExecutorService threads) {
+    GroupArchiver archiver = new GroupArchiver(backups, group, options.progress());
+    return new Task(
+        archiver,
+        threads.submit(() -> {
+          archiveGroup(group, archiver);
+          return group;
+        }));
   }
 
   /**
@@ -123,56 +137,27 @@ public final class ClusterArchiver {
   private String readLatestBackup(String knownName) throws IOException {
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       String name = repository.findLatestName().orElse("");
-      if (!name.isEmpty() && !name.equals(knownName)) {
+      if (name.isEmpty()) {
+        latestBackups = Map.of();
+      } else if (!name.equals(knownName)) {
         BackupManifest manifest = repository.readManifest(name);
         manifest.checkCluster(name, admin.getConfig().getClusterId());
         latestBackups =
             manifest.groups().stream()
                 .filter(backup -> backup.ownership() != null)
                 .collect(Collectors.toMap(GroupBackup::group, backup -> backup));
-        groupsWithoutBackup.clear();
       }
       return name;
     }
   }
 
-  private void archiveGroup(GroupId group, ArchiveWriter writer)
+  private void archiveGroup(GroupId group, GroupArchiver archiver)
       throws IOException, InterruptedException {
-    String reportedState = "";
     try (LogClient log = new LogClient(peers, () -> findLeader(group))) {
-      while (admin.getConfig().getLayout().hasGroup(group)) {
-        ArchiveRequest request = writer.createNextRequest();
-        ArchiveReply reply = log.fetchReply(request);
-        GroupBackup backup = latestBackups.get(group);
-        String state;
-        if (reply == null) {
-          state = "waiting for a leader";
-        } else if (reply.failure() == null) {
-          writer.appendReply(reply);
-          if (reply.coveredMillis() == 0) {
-            continue;
-          }
-          state = "current";
-        } else if (backup != null
-            && (!backup.historyId().equals(request.historyId())
-                || backup.position().index().isAfter(request.after().index()))) {
-          writer =
-              new ArchiveWriter(
-                  new GroupArchive(backups, group, backup.historyId()), backup.position());
-          state =
-              "GAP: no time can be restored between index %s and the latest backup"
-                  .formatted(request.after().index());
-        } else {
-          groupsWithoutBackup.add(group);
-          state =
-              "its log no longer continues index %s (%s); taking a backup"
-                  .formatted(request.after().index(), reply.failure());
+      for (ClusterLayout layout; !(layout = admin.getConfig().getLayout()).isRemoved(group); ) {
+        if (!archiver.archiveReply(log, layout, latestBackups.get(group))) {
+          Thread.sleep(POLL_INTERVAL);
         }
-        if (!state.equals(reportedState)) {
-          reportedState = state;
-          options.progress().accept("Group " + group + ": " + state);
-        }
-        Thread.sleep(POLL_INTERVAL);
       }
     }
   }

@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,12 +37,14 @@ public final class ClusterRestore {
    * @param clusterName null to keep the original's
    * @param settings null to take those of the backup
    * @param writesVolumes false to leave them to {@link MemberRestore}
+   * @param parallelism how many groups are restored at once
    */
   public record Options(
       @Nullable String clusterName,
       @Nullable PortableSettings settings,
       int basePort,
       boolean writesVolumes,
+      int parallelism,
       Consumer<String> progress) {}
 
   /** The new cluster, its state, and whether the original's settings were known. */
@@ -75,7 +78,7 @@ public final class ClusterRestore {
       // The groups exist already, so nothing may ever bootstrap them.
       Files.delete(config.getBootstrapFile());
       if (options.writesVolumes()) {
-        writeVolumes(point, config, partial, options.progress());
+        writeVolumes(point, config, partial, options);
       } else {
         MemberRestore.writePlan(point, config);
       }
@@ -92,16 +95,26 @@ public final class ClusterRestore {
   }
 
   private static void writeVolumes(
-      RestorePoint point, ClusterConfig config, Path directory, Consumer<String> progress)
+      RestorePoint point, ClusterConfig config, Path directory, Options options)
       throws IOException {
-    Path volumes = directory.resolve(VOLUMES_DIRECTORY);
-    for (GroupId group : config.getLayout().getGroups()) {
-      Map<MemberName, Path> directories =
-          config.getLayout().getMembers(group).stream()
-              .collect(Collectors.toMap(name -> name, name -> volumes.resolve(name.value())));
-      VolumeRestore.restoreVolumes(point, config, group, directories, directory);
-      progress.accept("Restored group " + group);
-    }
+    Path volumes = Files.createDirectory(directory.resolve(VOLUMES_DIRECTORY));
+    var _ =
+        Parallel.map(
+            config.getLayout().getGroups(),
+            options.parallelism(),
+            group -> {
+              Map<MemberName, Path> directories =
+                  config.getLayout().getMembers(group).stream()
+                      .collect(
+                          Collectors.toMap(name -> name, name -> volumes.resolve(name.value())));
+              try {
+                VolumeRestore.restoreVolumes(point, config, group, directories, directory);
+              } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+              }
+              options.progress().accept("Restored group " + group);
+              return group;
+            });
     TextFiles.syncDirectory(volumes);
   }
 

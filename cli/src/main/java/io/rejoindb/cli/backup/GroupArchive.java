@@ -30,16 +30,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The archived log of one history of a group. A segment {@code INDEX-N.log} has the frames that
  * follow that index. {@code INDEX.ownership} repeats an entry that changes the group's slots, so
- * that a restore finds each slot's owner without reading every group's segments.
+ * that a restore finds each slot's owner without reading every group's segments. An empty {@code
+ * INDEX.start} marks where it began without a backup to continue.
  */
 record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
   static final String DIRECTORY_NAME = "archive";
   static final String SEGMENT_SUFFIX = ".log";
   static final String OWNERSHIP_SUFFIX = ".ownership";
+  static final String START_SUFFIX = ".start";
   private static final int INDEX_DIGIT_COUNT = 19;
-
-  /** The ownership of {@code group} from {@code timeMillis} on. */
-  record OwnershipEvent(GroupId group, long timeMillis, SlotOwnership ownership) {}
 
   /** The frames of a segment up to the first invalid one, which {@code damage} describes. */
   record Segment(List<ArchiveFrame> frames, @Nullable String damage) {}
@@ -65,13 +64,30 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
     return Optional.empty();
   }
 
+  /**
+   * Returns the index that a backup must have reached for the archive to continue it up to its end.
+   */
+  LogIndex findStartIndex() throws IOException {
+    List<Path> files = listFiles(START_SUFFIX);
+    return files.isEmpty() ? LogIndex.ZERO : parseIndex(files.getLast());
+  }
+
+  /** Returns null if the last ownership file is missing or damaged. */
+  @Nullable SlotOwnership findLastOwnership() throws IOException {
+    List<Path> files = listFiles(OWNERSHIP_SUFFIX);
+    List<ArchiveFrame> frames = files.isEmpty() ? List.of() : readSegment(files.getLast()).frames();
+    return frames.isEmpty()
+        ? null
+        : LoggedState.findOwnership(frames.getFirst().entries().getFirst());
+  }
+
   /** Throws unless the archive extends to {@code timeMillis}. It may still have gaps. */
   void checkReaches(long timeMillis) throws IOException {
     long endMillis = 0;
     for (Iterator<Path> files = listFiles(SEGMENT_SUFFIX).reversed().iterator();
         endMillis == 0 && files.hasNext(); ) {
       for (ArchiveFrame frame : readSegment(files.next()).frames()) {
-        endMillis = Math.max(endMillis, frame.coveredMillis());
+        endMillis = Math.max(endMillis, frame.coveredMillis() - 1);
         for (LogEntry entry : frame.entries()) {
           endMillis = Math.max(endMillis, LoggedState.readClockMillis(entry) - 1);
         }
@@ -138,6 +154,11 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
         }
         List<LogEntry> newEntries =
             frame.entries().stream().skip(index.value() - frame.after().index().value()).toList();
+        if (!newEntries.isEmpty()
+            && !frame.getPosition(index).equals(store.getAppliedState().position())) {
+          return describeGap(
+              timeMillis, files.get(fileIndex) + " continues another entry at index " + index);
+        }
         List<LogEntry> entries =
             newEntries.stream()
                 .takeWhile(entry -> LoggedState.readClockMillis(entry) <= timeMillis)

@@ -41,6 +41,7 @@ record GroupCopy(
   /** Copies and verifies {@code image}, linking the files that the previous backup has. */
   GroupBackup copyImage(ImageSource image, MemberName source, RateLimiter limiter)
       throws IOException {
+    long startMillis = System.currentTimeMillis();
     LocalDisk disk = repository.getDisk();
     String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group);
     disk.createDirectory(directory);
@@ -78,7 +79,7 @@ record GroupCopy(
         source,
         image.getManifest().historyId(),
         position,
-        LoggedState.readClockMillis(disk, directory),
+        Math.max(startMillis, LoggedState.readClockMillis(disk, directory)),
         requireNonNullElse(
             LoggedState.findOwnership(disk, directory), SlotOwnership.createInitial(initialSlots)),
         copier.getTransferredBytes(),

@@ -11,8 +11,6 @@ import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.HistoryId;
-import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.volume.ArchiveRequest;
 import java.io.IOException;
@@ -21,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,8 +118,7 @@ public final class MemberRestore {
     members.keySet().retainAll(config.getLayout().getMembers(group));
     try (PeerClient peers = new PeerClient(config);
         LogClient log = new LogClient(peers, () -> members)) {
-      if (log.fetchReply(new ArchiveRequest(new HistoryId(UUID.randomUUID()), LogPosition.ZERO))
-          != null) {
+      if (log.fetchReply(ArchiveRequest.PROBE) != null) {
         throw new AdminException(
             "group " + group + " is serving already; start the member on an empty volume instead");
       }

@@ -16,6 +16,7 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,23 +28,31 @@ final class PeerClient implements AutoCloseable {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop eventLoop = Channels.createEventLoop("backup-network");
-  private final PeerTransport transport;
+  private volatile PeerTransport transport;
 
   PeerClient(ClusterConfig config) {
+    transport = createTransport(config, eventLoop);
+  }
+
+  /** Applies the secrets and TLS settings of {@code config} to later connections. */
+  void reloadConfig(ClusterConfig config) {
+    transport = createTransport(config, eventLoop);
+  }
+
+  private static PeerTransport createTransport(ClusterConfig config, EventLoop eventLoop) {
     // The handshake needs a name and an address. Nothing connects back on an image connection.
     ProcessInfo self =
         new ProcessInfo(new MemberName("backup"), UUID.randomUUID(), new Address("localhost", 1));
-    // Fails early. Each handshake reads the file again, since an archiver outlasts a rotation.
-    var _ = config.getSecrets().readClusterSecrets();
+    List<String> secrets = config.getSecrets().readClusterSecrets();
     Credentials credentials =
         new Credentials(
             config.getClusterId(),
             config.getLayout().getDimensions(),
             self,
-            config.getSecrets()::readClusterSecrets,
+            () -> secrets,
             new SecureRandom());
     TransportSecurity security = TransportSecurity.createOutboundOnly(config);
-    transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
+    return new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
   }
 
   ImageSource openImage(MemberName name, Address address) throws ImageUnavailableException {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
-import io.rejoindb.cli.backup.GroupArchive.OwnershipEvent;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
@@ -33,7 +32,7 @@ public record RestorePoint(
   private static final long MAX_ADJUSTMENT_MILLIS = 1000;
 
   /**
-   * Selects the latest backup that has no write after {@code time}.
+   * Selects the latest backup from before {@code time}.
    *
    * @param backup one backup's directory, or the directory of all
    */
@@ -88,10 +87,12 @@ public record RestorePoint(
     Instant alignedTime = Instant.ofEpochMilli(alignedMillis);
     if (time.toEpochMilli() - alignedMillis > MAX_ADJUSTMENT_MILLIS) {
       throw new AdminException(
-          "at %s, slots %s have no single owner in %s and the archive; the latest earlier time at which they have is %s"
-              .formatted(time, unclearSlots, backupName, alignedTime));
+          "at %s, slots %s have no single owner: they were moving, or %s lacks an ownership file or a group; the latest earlier time at which they have one is %s"
+              .formatted(
+                  time, unclearSlots, backups.resolve(GroupArchive.DIRECTORY_NAME), alignedTime));
     }
-    return select(backups, alignedTime).alignToOwners(slots);
+    Path source = manifest.isUsableAt(alignedTime) ? backups.resolve(backupName) : backups;
+    return select(source, alignedTime).alignToOwners(slots);
   }
 
   /** Returns the groups that own any of {@code slots} at this point. */
@@ -127,7 +128,7 @@ public record RestorePoint(
         .toList();
   }
 
-  private List<OwnershipEvent> readOwnershipEvents() throws IOException {
+  public List<OwnershipEvent> readOwnershipEvents() throws IOException {
     List<OwnershipEvent> events = new ArrayList<>();
     for (GroupBackup backup : manifest.groups()) {
       events.addAll(readOwnershipEvents(backup.group()));

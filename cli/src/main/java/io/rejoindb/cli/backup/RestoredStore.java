@@ -1,10 +1,10 @@
 package io.rejoindb.cli.backup;
 
+import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
-import io.rejoindb.cli.backup.GroupArchive.OwnershipEvent;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
@@ -32,21 +32,26 @@ import org.jspecify.annotations.Nullable;
 /** One group's records at a {@link RestorePoint}, in a temporary store that closing deletes. */
 public final class RestoredStore implements AutoCloseable {
   private static final String STORE_DIRECTORY = "store";
+  private static final int MAX_DELETE_ATTEMPT_COUNT = 10;
 
   private final Path directory;
   private final LocalDisk disk;
+  private final Thread shutdownHook;
   private @Nullable RocksStateStore store;
   private SlotSet ownedSlots = SlotSet.EMPTY;
   private long timeMillis;
+  private @Nullable AdminException gap;
 
   private RestoredStore(Path directory) throws IOException {
     this.directory = directory;
     disk = LocalDisk.lock(directory);
+    shutdownHook = Thread.ofPlatform().unstarted(() -> deleteAtExit(directory));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   /**
    * Verifies the group's backup, and replays its archive in a new directory within {@code
-   * workDirectory}.
+   * workDirectory}. The archive of a group without slots may end early, as after its removal.
    */
   public static RestoredStore open(RestorePoint point, GroupId group, Path workDirectory)
       throws IOException {
@@ -74,6 +79,10 @@ public final class RestoredStore implements AutoCloseable {
    * expired.
    */
   public void scanRecords(SlotSet slots, byte[] prefix, Consumer<Change.Write> visitor) {
+    if (gap != null) {
+      // The group may have acquired slots since.
+      throw gap;
+    }
     try (RowSnapshot snapshot = openSnapshot()) {
       RecordScanner.scanRecords(
           snapshot,
@@ -117,6 +126,20 @@ public final class RestoredStore implements AutoCloseable {
     }
     disk.close();
     Directories.deleteTree(directory);
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  /** Leaves no copy of the records after a signal. RocksDB may still create and delete files. */
+  private static void deleteAtExit(Path directory) {
+    for (int attempt = 0;
+        attempt < MAX_DELETE_ATTEMPT_COUNT && Files.exists(directory);
+        attempt++) {
+      try {
+        Directories.deleteTree(directory);
+      } catch (IOException | UncheckedIOException _) {
+        // The next attempt lists the files again.
+      }
+    }
   }
 
   private void loadState(RestorePoint point, GroupBackup backup) throws IOException {
@@ -130,7 +153,7 @@ public final class RestoredStore implements AutoCloseable {
     store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, STORE_DIRECTORY);
     Instant time = point.time();
     GroupArchive archive = point.getArchive(group);
-    AdminException gap = time == null ? null : archive.replayEntries(store, time.toEpochMilli());
+    gap = time == null ? null : archive.replayEntries(store, time.toEpochMilli());
     try (RowSnapshot snapshot = openSnapshot()) {
       ownedSlots =
           OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
@@ -141,7 +164,6 @@ public final class RestoredStore implements AutoCloseable {
     SlotSet expectedSlots =
         (events.isEmpty() ? point.manifest().getOwnership(backup) : events.getLast().ownership())
             .getOwnedSlots();
-    // The archive of an emptied group ends when the group is removed.
     if (gap != null && !(ownedSlots.isEmpty() && expectedSlots.isEmpty())) {
       throw gap;
     }

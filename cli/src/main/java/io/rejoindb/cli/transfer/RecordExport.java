@@ -71,7 +71,7 @@ public record RecordExport(
   }
 
   private Set<String> writeFiles(String source, RestorePoint point) throws IOException {
-    deleteDirectory(WORK_DIRECTORY);
+    Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
     Files.createDirectory(directory.resolve(WORK_DIRECTORY));
     Map<String, Long> checksums = new TreeMap<>();
     Parallel.map(
@@ -79,8 +79,8 @@ public record RecordExport(
         .forEach(checksums::putAll);
     TextFiles.syncDirectory(directory);
     new ExportManifest(ExportManifest.FORMAT, source, selection, checksums).write(directory);
-    deleteDirectory(WORK_DIRECTORY);
-    deleteDirectory(SNAPSHOT_DIRECTORY);
+    Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
+    Directories.deleteTree(directory.resolve(SNAPSHOT_DIRECTORY));
     return checksums.keySet();
   }
 
@@ -117,12 +117,6 @@ public record RecordExport(
           });
       lines.flush();
       output.getChannel().force(false);
-    }
-  }
-
-  private void deleteDirectory(String name) throws IOException {
-    if (Files.exists(directory.resolve(name))) {
-      Directories.deleteTree(directory.resolve(name));
     }
   }
 }

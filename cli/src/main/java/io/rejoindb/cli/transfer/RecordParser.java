@@ -1,6 +1,5 @@
 package io.rejoindb.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,7 +13,6 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.records.keyspace.RecordLimits;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -49,7 +47,7 @@ final class RecordParser implements AutoCloseable {
   private static final Pattern EXPIRY = Pattern.compile("0|[0-9]{12,19}");
 
   private final Path file;
-  private final BufferedReader lines;
+  private final LineReader lines;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private long lineNumber;
   private byte @Nullable [] previousHashKey;
@@ -57,7 +55,7 @@ final class RecordParser implements AutoCloseable {
   RecordParser(Path file) throws IOException {
     this.file = file;
     // Each line is decoded by itself, so that an encoding error has the right line number.
-    lines = Files.newBufferedReader(file, ISO_8859_1);
+    lines = new LineReader(Files.newInputStream(file));
   }
 
   long getLineNumber() {
@@ -70,10 +68,17 @@ final class RecordParser implements AutoCloseable {
    * @throws ConfigException with the file, the line and the cause
    */
   Change.@Nullable Write readPart() throws IOException {
-    for (String bytes; (bytes = lines.readLine()) != null; ) {
+    while (lines.hasLine()) {
       lineNumber++;
+      byte[] bytes = lines.readLine();
       try {
-        String line = decoder.decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
+        if (bytes == null) {
+          throw new IllegalArgumentException(
+              "the line has more than "
+                  + LineReader.MAX_LINE_BYTES
+                  + " bytes; continue a large hash in hpatch lines");
+        }
+        String line = decoder.decode(ByteBuffer.wrap(bytes)).toString();
         if (!line.isBlank()) {
           Change.Write part =
               parsePart(requireObject(Json.parse(line, JsonElement.class), "the line"));

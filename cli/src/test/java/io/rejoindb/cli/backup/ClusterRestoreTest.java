@@ -127,7 +127,7 @@ class ClusterRestoreTest {
     return ClusterRestore.restoreCluster(
         RestorePoint.select(backups, null),
         target,
-        new ClusterRestore.Options(null, settings, Ports.DEFAULT_BASE_PORT, true, _ -> {}));
+        new ClusterRestore.Options(null, settings, Ports.DEFAULT_BASE_PORT, true, 1, _ -> {}));
   }
 
   private void createBackup(int epoch, @Nullable Map<String, String> settings) throws IOException {

@@ -6,14 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.resp.feed.Change;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordParserTest {
   @TempDir Path directory;
+
+  @Test
+  void refusesALineThatExceedsTheLimit() throws IOException {
+    Path file = directory.resolve("input");
+    try (RandomAccessFile sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+      sparseFile.setLength(3L << 30);
+    }
+
+    try (RecordParser parser = new RecordParser(file)) {
+      assertThatThrownBy(parser::readPart)
+          .hasMessageStartingWith(file + ":1: the line has more than");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(

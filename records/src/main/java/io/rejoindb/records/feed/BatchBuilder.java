@@ -11,6 +11,7 @@ import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;
@@ -96,7 +97,11 @@ public final class BatchBuilder {
 
   /** Reads the next page. The snapshot must have applied the entries that were added so far. */
   public void readPage(RowView snapshot) {
-    page = CopyPage.readPage(snapshot, slots, requireNonNull(copy), memory);
+    // The rows of other slots may be half imported or half dropped. Their release discards the
+    // page.
+    SlotSet ownedSlots =
+        OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges()).getOwnedSlots();
+    page = CopyPage.readPage(snapshot, slots.intersect(ownedSlots), requireNonNull(copy), memory);
     addPageIfDue();
   }
 

@@ -15,22 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param failure null if {@code entries} follow the requested position
  * @param coveredMillis every write acknowledged before this time is in {@code entries} or precedes
  *     them; 0 if further entries are waiting
+ * @param logEnd the request for the entries that commit from now on, if the log does not continue
+ *     the requested position
  */
-public record ArchiveReply(@Nullable Failure failure, List<LogEntry> entries, long coveredMillis) {
-  public static ArchiveReply ofFailure(Failure failure) {
-    return new ArchiveReply(failure, List.of(), 0);
-  }
+public record ArchiveReply(
+    @Nullable Failure failure,
+    List<LogEntry> entries,
+    long coveredMillis,
+    @Nullable ArchiveRequest logEnd) {
+  static final ArchiveReply UNAVAILABLE = new ArchiveReply(Failure.UNAVAILABLE, List.of(), 0, null);
 
   static void write(Encoder out, ArchiveReply reply) {
     out.writeNullable(reply.failure, Encoder::writeEnum);
     EntryCodec.writeEntries(out, reply.entries);
     out.writeLong(reply.coveredMillis);
+    out.writeNullable(reply.logEnd, ArchiveRequest::write);
   }
 
   static ArchiveReply read(Decoder in) {
     return new ArchiveReply(
         in.readNullable(_ -> in.readEnum(Failure.values())),
         EntryCodec.readEntries(in),
-        in.readLong());
+        in.readLong(),
+        in.readNullable(ArchiveRequest::read));
   }
 }

@@ -1,25 +1,31 @@
 package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.time.Duration;
+import java.util.UUID;
 
 /** Asks a {@link LogServer} for the committed entries that follow {@code after}. */
 public record ArchiveRequest(HistoryId historyId, LogPosition after) {
+  /** Is of no history, so a leader answers with {@link ArchiveReply#logEnd}. */
+  public static final ArchiveRequest PROBE =
+      new ArchiveRequest(new HistoryId(new UUID(0, 0)), LogPosition.ZERO);
+
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Sends this request, and waits for its reply. */
   public ArchiveReply fetchReply(FrameConnection connection) throws ImageUnavailableException {
-    connection.send(
-        this,
-        (out, _) -> {
-          out.writeUuid(historyId.value());
-          ValueCodec.writePosition(out, after);
-        });
+    connection.send(this, ArchiveRequest::write);
     return connection.receive(ArchiveReply::read, TIMEOUT);
+  }
+
+  static void write(Encoder out, ArchiveRequest request) {
+    out.writeUuid(request.historyId.value());
+    ValueCodec.writePosition(out, request.after);
   }
 
   static ArchiveRequest read(Decoder in) {

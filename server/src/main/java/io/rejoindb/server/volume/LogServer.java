@@ -3,7 +3,9 @@ package io.rejoindb.server.volume;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
@@ -12,12 +14,14 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,19 +53,31 @@ public record LogServer(NodeHandle node, GroupId group) {
     long timeMillis = node.getGroupClock().getCorrectedTime().toEpochMilli();
     LogIndex readIndex = session == null ? null : confirmLeadership(session).orElse(null);
     if (session == null || readIndex == null) {
-      return ArchiveReply.ofFailure(Failure.UNAVAILABLE);
+      return ArchiveReply.UNAVAILABLE;
     }
-    EntryQuery query = new EntryQuery(request.historyId(), request.after(), MAX_REPLY_BYTES, 0);
-    EntryQueryResult result =
-        waitForCore((replica, callback) -> replica.queryEntries(session, query, callback));
-    return switch (result) {
-      case Failure failure -> ArchiveReply.ofFailure(failure);
+    return switch (queryEntries(session, request.historyId(), request.after())) {
+      case Failure failure -> describeFailure(session, failure);
       case EntryQueryResult.Entries found ->
           new ArchiveReply(
               null,
               found.entries(),
-              found.getLastPosition().index().isAtLeast(readIndex) ? timeMillis : 0);
+              found.getLastPosition().index().isAtLeast(readIndex) ? timeMillis : 0,
+              null);
     };
+  }
+
+  private ArchiveReply describeFailure(ServingSession session, Failure failure) {
+    HistoryId historyId = session.history().id();
+    return failure != Failure.UNAVAILABLE
+            && queryEntries(session, historyId, null) instanceof EntryQueryResult.Entries end
+        ? new ArchiveReply(failure, List.of(), 0, new ArchiveRequest(historyId, end.after()))
+        : ArchiveReply.UNAVAILABLE;
+  }
+
+  private EntryQueryResult queryEntries(
+      ServingSession session, HistoryId historyId, @Nullable LogPosition after) {
+    EntryQuery query = new EntryQuery(historyId, after, MAX_REPLY_BYTES, 0);
+    return waitForCore((replica, callback) -> replica.queryEntries(session, query, callback));
   }
 
   private Optional<LogIndex> confirmLeadership(ServingSession session) {

@@ -1,0 +1,105 @@
+package io.rejoindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.server.volume.ArchiveRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one group's log. After a gap it continues at the log's end at once, because the log may
+ * not outlast the backup that must follow.
+ */
+final class GroupArchiver {
+  private static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
+
+  private final Path backups;
+  private final GroupId group;
+  private final Consumer<String> progress;
+  private volatile @Nullable ArchiveWriter writer;
+  private String reportedState = "";
+  private long caughtUpNanos = System.nanoTime();
+
+  GroupArchiver(Path backups, GroupId group, Consumer<String> progress) {
+    this.backups = backups;
+    this.group = group;
+    this.progress = progress;
+  }
+
+  /** Returns whether a leader has answered. Thread-safe. */
+  boolean hasStarted() {
+    return writer != null;
+  }
+
+  /** Thread-safe. */
+  boolean continuesBackup(@Nullable GroupBackup backup) {
+    ArchiveWriter current = writer;
+    return current != null && current.continuesBackup(backup);
+  }
+
+  /** Archives one reply, and returns whether the next should be requested at once. */
+  boolean archiveReply(LogClient log, ClusterLayout layout, @Nullable GroupBackup latestBackup)
+      throws IOException {
+    ArchiveWriter current = writer;
+    ArchiveRequest request = current == null ? ArchiveRequest.PROBE : current.createNextRequest();
+    ArchiveReply reply = log.fetchReply(request);
+    if (reply == null) {
+      reportState("waiting for a leader");
+      return false;
+    }
+    if (reply.logEnd() != null) {
+      return replaceWriter(request, reply.logEnd(), latestBackup);
+    }
+    requireNonNull(current).appendReply(reply);
+    if (reply.coveredMillis() == 0) {
+      if (System.nanoTime() - caughtUpNanos > MAX_CURRENT_LAG.toNanos()) {
+        reportState("behind");
+      }
+      return true;
+    }
+    caughtUpNanos = System.nanoTime();
+    reportState(
+        current
+            .listRecipients()
+            .filter(recipient -> recipient.value() >= layout.getGroupIdLimit())
+            .map("its slots have moved to group %s, which group-changes lacks"::formatted)
+            .findFirst()
+            .orElse(continuesBackup(latestBackup) ? "current" : "waiting for a backup"));
+    return false;
+  }
+
+  private boolean replaceWriter(
+      ArchiveRequest refused, ArchiveRequest logEnd, @Nullable GroupBackup latestBackup)
+      throws IOException {
+    GroupArchive archive = new GroupArchive(backups, group, logEnd.historyId());
+    if (!logEnd.historyId().equals(refused.historyId())) {
+      if (hasStarted()) {
+        reportState("GAP: it has a new history");
+      }
+      writer = ArchiveWriter.resumeArchive(archive, latestBackup, logEnd.after());
+    } else if (logEnd.after().index().isAfter(refused.after().index())) {
+      reportState("GAP: its log no longer continues index " + refused.after().index());
+      writer =
+          ArchiveWriter.startArchive(
+              archive, refused.after().index(), latestBackup, logEnd.after());
+    } else {
+      reportState("GAP: its log was rolled back to before index " + refused.after().index());
+      return false;
+    }
+    return true;
+  }
+
+  private void reportState(String state) {
+    if (!state.equals(reportedState)) {
+      reportedState = state;
+      progress.accept("Group " + group + ": " + state);
+    }
+  }
+}
