@@ -11,6 +11,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -162,12 +163,13 @@ public final class RootCommand {
     return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
-  /** These exceptions have only a path as their message. */
+  /** The JDK's exceptions have only a path as their message. */
   private static String describeIoFailure(IOException failure) {
     return switch (failure) {
       case NoSuchFileException _ -> failure.getMessage() + ": no such file or directory";
       case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
       case FileAlreadyExistsException _ -> failure.getMessage() + ": a file already exists there";
+      case DiskFullException _ -> String.valueOf(failure.getMessage());
       default -> failure.toString();
     };
   }

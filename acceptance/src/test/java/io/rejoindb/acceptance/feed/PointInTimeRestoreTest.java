@@ -265,6 +265,26 @@ class PointInTimeRestoreTest {
       assertThat(client.execute(Commands.increment("k" + number, 0))).isEqualTo(2L * number + 1);
     }
     assertThat(backups).isEmptyDirectory();
+
+    Files.writeString(
+        file,
+        IntStream.range(0, 50)
+            .mapToObj(number ->
+                "{\"kind\":\"%s\",\"key\":\"h\",\"base\":\"h\",\"fields\":{\"%d\":\"%d\",\"filler%3$d\":\"%4$s\"}}\n"
+                    .formatted(
+                        number == 0 ? "hash" : "hpatch",
+                        number / 2,
+                        number,
+                        "x".repeat(number % 2 == 0 ? 200_000 : 0)))
+            .collect(Collectors.joining()));
+    Cli.assertSucceeds("import", "--config", configFile, "--progress-directory", backups, file);
+    Map<String, byte[]> fields = client.execute(Commands.getFields("h"));
+    assertThat(fields).hasSize(75);
+    for (int name = 0; name < 25; name++) {
+      assertThat(fields.get(Integer.toString(name)))
+          .asString(UTF_8)
+          .isEqualTo(Integer.toString(2 * name + 1));
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.consensus.model.LogIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -10,6 +9,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.image.ImageFile;

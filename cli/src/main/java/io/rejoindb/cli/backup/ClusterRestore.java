@@ -12,6 +12,7 @@ import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.disk.PrivateFiles;
 import io.rejoindb.testbed.cluster.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +56,7 @@ public final class ClusterRestore {
   /** Verifies and restores a point into {@code target}, which appears only when it is complete. */
   public static Result restoreCluster(RestorePoint requestedPoint, Path target, Options options)
       throws IOException {
+    PrivateFiles.restrictUmask();
     Path partial =
         target.toAbsolutePath().normalize().resolveSibling(target.getFileName() + ".partial");
     for (Path path : List.of(target, partial)) {

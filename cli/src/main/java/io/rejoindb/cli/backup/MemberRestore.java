@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.volume.ArchiveRequest;
+import io.rejoindb.storage.disk.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,7 @@ public final class MemberRestore {
   public static RestorePoint restoreVolume(
       ClusterConfig config, Path backups, MemberName name, Path volume, Path workDirectory)
       throws IOException {
+    PrivateFiles.restrictUmask();
     GroupId group =
         config
             .getLayout()

@@ -1,6 +1,5 @@
 package io.rejoindb.cli.backup;
 
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -18,9 +17,11 @@ import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowSnapshot;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,10 @@ public final class RestoredStore implements AutoCloseable {
     try {
       restored.loadState(point, backup);
       return restored;
+    } catch (DiskFullException failure) {
+      restored.close();
+      throw new AdminException(
+          workDirectory + " has no space left for the records of group " + group, failure);
     } catch (IOException | RuntimeException failure) {
       restored.close();
       throw failure;

@@ -14,16 +14,19 @@ import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +53,16 @@ public final class RecordWriter {
       boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {}
 
   private record PendingCall(
-      CompletableFuture<Reply> reply, long byteCount, Consumer<Reply> onReply) {}
+      CompletableFuture<Reply> reply,
+      List<ByteBuffer> names,
+      long byteCount,
+      Consumer<Reply> onReply) {}
 
   private final RejoinClient client;
   private final boolean overwrites;
   private final RateLimiter limiter;
-  private final SequencedMap<ByteBuffer, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final Queue<PendingCall> pendingCalls = new ArrayDeque<>();
+  private final Set<ByteBuffer> pendingNames = new HashSet<>();
   private long pendingBytes;
   private long writtenCount;
   private long keptCount;
@@ -83,15 +90,14 @@ public final class RecordWriter {
   }
 
   void deleteKey(byte[] key) {
-    submitCall(key, List.of("DEL", key), reply -> deletedCount += ((Reply.Int) reply).value());
+    submitCall(
+        Stream.of(key), List.of("DEL", key), reply -> deletedCount += ((Reply.Int) reply).value());
   }
 
   /** Ends the last record, and waits until all are acknowledged. */
   WriteCounts flush() {
     finishRecord();
-    while (!pendingCalls.isEmpty()) {
-      waitForOldestCall();
-    }
+    waitForAllCalls();
     return new WriteCounts(writtenCount, keptCount, deletedCount);
   }
 
@@ -113,8 +119,10 @@ public final class RecordWriter {
         words.addAll(List.of("DO", 2, "DEL", key));
         addFields(words, key, hash.fields());
       }
-      case Change.HashWrite hash ->
-          words.addAll(List.of("DO", 3, "RENAME", stageFields(hash), key, "DO", 2, "PERSIST", key));
+      case Change.HashWrite hash -> {
+        words.addAll(List.of("DO", 3, "RENAME", stageFields(hash), key, "DO", 2, "PERSIST", key));
+        waitForAllCalls();
+      }
     }
     if (record.expiryTime() != 0) {
       words.addAll(List.of("DO", 3, "PEXPIREAT", key, record.expiryTime()));
@@ -122,7 +130,7 @@ public final class RecordWriter {
     byte[] stagedKey = stagingKey;
     stagingKey = null;
     submitCall(
-        key,
+        Stream.of(key),
         words,
         reply -> {
           if (isApplied(reply)) {
@@ -141,35 +149,47 @@ public final class RecordWriter {
    */
   private byte[] stageFields(Change.HashWrite part) {
     for (List<HashField> batch : splitFields(part)) {
-      String condition = stagingKey == null ? "MISSING" : "EXISTS";
+      boolean isFirstBatch = stagingKey == null;
       byte[] key =
           stagingKey == null ? createStagingKey(HashSlots.computeSlot(part.key())) : stagingKey;
       stagingKey = key;
-      List<Object> words = new ArrayList<>(List.of("RJ.TXN", key, "IF", key, condition));
+      List<Object> words =
+          new ArrayList<>(List.of("RJ.TXN", key, "IF", key, isFirstBatch ? "MISSING" : "EXISTS"));
       addFields(words, key, batch);
       words.addAll(List.of("DO", 3, "PEXPIRE", key, STAGING_TIME_TO_LIVE.toMillis()));
-      byte[][] arguments = encodeWords(words);
-      waitForRate(arguments);
-      if (!isApplied(client.execute(Command.write(arguments)))) {
-        throw new AdminException(
-            "the temporary key " + new String(key, UTF_8) + " was deleted; run the command again");
+      submitCall(
+          batch.stream().map(HashField::name),
+          words,
+          reply -> {
+            if (!isApplied(reply)) {
+              throw new AdminException(
+                  "the temporary key "
+                      + new String(key, UTF_8)
+                      + " was deleted; run the command again");
+            }
+          });
+      if (isFirstBatch) {
+        waitForAllCalls();
       }
     }
     return requireNonNull(stagingKey);
   }
 
-  private void submitCall(byte[] key, List<Object> words, Consumer<Reply> onReply) {
+  /** {@code writtenNames} are the keys or fields that the call writes. */
+  private void submitCall(
+      Stream<byte[]> writtenNames, List<Object> words, Consumer<Reply> onReply) {
+    List<ByteBuffer> names = writtenNames.map(ByteBuffer::wrap).toList();
     byte[][] arguments = encodeWords(words);
     long byteCount = waitForRate(arguments);
-    // Concurrent calls take effect in any order, so a repeated key waits for its earlier call.
+    // Concurrent calls take effect in any order, so a repeated name waits for its earlier call.
     while (pendingCalls.size() >= MAX_PENDING_COUNT
         || pendingBytes >= MAX_PENDING_BYTES
-        || pendingCalls.containsKey(ByteBuffer.wrap(key))) {
+        || names.stream().anyMatch(pendingNames::contains)) {
       waitForOldestCall();
     }
-    pendingCalls.put(
-        ByteBuffer.wrap(key),
-        new PendingCall(client.submit(Command.write(arguments)), byteCount, onReply));
+    pendingCalls.add(
+        new PendingCall(client.submit(Command.write(arguments)), names, byteCount, onReply));
+    pendingNames.addAll(names);
     pendingBytes += byteCount;
   }
 
@@ -180,8 +200,15 @@ public final class RecordWriter {
     return byteCount;
   }
 
+  private void waitForAllCalls() {
+    while (!pendingCalls.isEmpty()) {
+      waitForOldestCall();
+    }
+  }
+
   private void waitForOldestCall() {
-    PendingCall call = requireNonNull(pendingCalls.pollFirstEntry()).getValue();
+    PendingCall call = pendingCalls.remove();
+    call.names().forEach(pendingNames::remove);
     pendingBytes -= call.byteCount();
     try {
       call.onReply().accept(call.reply().join());
