@@ -143,8 +143,11 @@ public final class AdminClient {
         config.getLayout().getGroups(), GroupStatus::healthy, new Poller(timeout, _ -> {}));
   }
 
+  /** Unlike {@link #observeGroups}, it works while the configuration lacks an added group. */
   public GroupView observeGroup(GroupId group) {
-    return observeGroups(List.of(group)).getFirst();
+    return new StatusCollector(config.getLayout(), gateway)
+        .observeGroups(List.of(group))
+        .getFirst();
   }
 
   /** Asks every process of {@code groups} for its status, concurrently. */

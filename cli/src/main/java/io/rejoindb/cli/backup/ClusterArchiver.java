@@ -154,7 +154,8 @@ public final class ClusterArchiver {
   private void archiveGroup(GroupId group, GroupArchiver archiver)
       throws IOException, InterruptedException {
     try (LogClient log = new LogClient(peers, () -> findLeader(group))) {
-      for (ClusterLayout layout; !(layout = admin.getConfig().getLayout()).isRemoved(group); ) {
+      while (!admin.getConfig().getLayout().isRemoved(group)) {
+        ClusterLayout layout = admin.getConfig().getLayout();
         if (!archiver.archiveReply(log, layout, latestBackups.get(group))) {
           Thread.sleep(POLL_INTERVAL);
         }

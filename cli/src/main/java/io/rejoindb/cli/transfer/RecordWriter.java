@@ -38,6 +38,9 @@ public final class RecordWriter {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int FIELD_OVERHEAD_BYTES = 64;
 
+  /** A leader runs a much larger batch as a long write, one at a time for each slot. */
+  private static final int MAX_STAGED_FIELD_COUNT = 256;
+
   /** Each further unit of a request's size counts as one more record against the rate. */
   private static final int RATE_UNIT_BYTES = 4 << 10;
 
@@ -115,7 +118,8 @@ public final class RecordWriter {
     switch (record) {
       case Change.StringWrite string ->
           words.addAll(List.of("DO", 3, "SET", key, string.computeValue(new byte[0])));
-      case Change.HashWrite hash when stagingKey == null && splitFields(hash).size() == 1 -> {
+      case Change.HashWrite hash
+          when stagingKey == null && splitFields(hash, Integer.MAX_VALUE).size() == 1 -> {
         words.addAll(List.of("DO", 2, "DEL", key));
         addFields(words, key, hash.fields());
       }
@@ -148,7 +152,7 @@ public final class RecordWriter {
    * Collects a hash that is too large for one request under a temporary key, and returns that key.
    */
   private byte[] stageFields(Change.HashWrite part) {
-    for (List<HashField> batch : splitFields(part)) {
+    for (List<HashField> batch : splitFields(part, MAX_STAGED_FIELD_COUNT)) {
       boolean isFirstBatch = stagingKey == null;
       byte[] key =
           stagingKey == null ? createStagingKey(HashSlots.computeSlot(part.key())) : stagingKey;
@@ -228,11 +232,11 @@ public final class RecordWriter {
     fields.forEach(field -> words.addAll(List.of(field.name(), field.value())));
   }
 
-  private static List<List<HashField>> splitFields(Change.HashWrite hash) {
+  private static List<List<HashField>> splitFields(Change.HashWrite hash, int maxFieldCount) {
     List<List<HashField>> batches = new ArrayList<>();
     long batchBytes = MAX_BATCH_BYTES;
     for (HashField field : hash.fields()) {
-      if (batchBytes >= MAX_BATCH_BYTES) {
+      if (batchBytes >= MAX_BATCH_BYTES || batches.getLast().size() == maxFieldCount) {
         batches.add(new ArrayList<>());
         batchBytes = 0;
       }
