@@ -64,3 +64,9 @@ The machine was too busy to settle it, but a cost of 4 to 13% is possible. A pro
 - Scarcity was first judged by the pool alone, so a stalled client kept an overdraft of any size until somebody waited.
 - Queues keep their capacity. After one long pipeline, an idle connection would hold an estimated 50 to 90 KB outside
   the budget, so such a connection now gets new queues.
+
+## Replies of closed connections
+
+800 connections each pipelined three `RJ.CHANGES` before entries of 14 MB, read nothing and closed. A leader with 512 MiB ran out of heap at the next large write.
+A closed connection released its reply's reservation, but its encoder still referenced the partly sent reply, and its next request, which waited for the disk,
+kept the connection reachable. The first guess, a backlog of entries in front of the feed's workers, did not match the sizes in the heap. The encoder now drops the reply.

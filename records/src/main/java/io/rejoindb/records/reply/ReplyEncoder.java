@@ -54,6 +54,13 @@ public final class ReplyEncoder {
     nextReply = reply;
   }
 
+  /** Drops all references to the rest of the reply. */
+  public void discardReply() {
+    nextReply = null;
+    content = null;
+    aggregates.clear();
+  }
+
   /** Returns whether the whole reply has been encoded. */
   public boolean isFinished() {
     return nextReply == null && content == null && aggregates.isEmpty();

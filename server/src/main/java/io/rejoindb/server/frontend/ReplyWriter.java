@@ -120,7 +120,12 @@ final class ReplyWriter {
 
   /** Drops the exchanges of a closed connection; after the running slice, if there is one. */
   void discardReplies() {
-    while (!isSliceRunning && !exchanges.isEmpty()) {
+    if (isSliceRunning) {
+      return;
+    }
+    // A later request in flight keeps the connection reachable, after the reply's reservation ends.
+    encoder.discardReply();
+    while (!exchanges.isEmpty()) {
       exchanges.remove().release();
     }
   }
