@@ -257,6 +257,9 @@ class ConsensusNetworkTest {
     TestCore observer = new Host("t-0-0", faults).attachCore(0);
     TestCore crashing = new Host("t-0-1").attachCore(0);
     connectCores(observer, crashing);
+    // A socket that closes with unread bytes resets its connection, which the observer would see.
+    observer.send(crashing.peer, createProbe(1));
+    crashing.awaitEvent(new Received(observer.peer, createProbe(1)));
     faults.isolateChannels();
 
     crashing.host.process.close();
@@ -265,7 +268,13 @@ class ConsensusNetworkTest {
           new Host(
               new TestProcess(
                   TestProcess.Options.createDefault("t-0-1"), crashing.host.getAddress()));
-      connectCores(successor.attachCore(0), observer);
+      TestCore successorCore = successor.attachCore(0);
+      successor.configureAddress(observer.host);
+      // The observer's awaitEvent could skip the disconnection.
+      successorCore.awaitEvent(new Connected(observer.peer));
+      await()
+          .atMost(30, SECONDS)
+          .until(() -> observer.events.contains(new Connected(successorCore.peer)));
     }
 
     sendUntil(
