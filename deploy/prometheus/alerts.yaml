@@ -40,7 +40,7 @@ groups:
         annotations:
           summary: "More than 1% of the fsyncs of {{ $labels.member }} take over 10 ms"
       - alert: RejoindbSlowMember
-        expr: rejoindb_slow == 1
+        expr: avg_over_time(rejoindb_slow[5m]) > 0.5
         for: 10m
         labels: {severity: ticket}
         annotations:
