@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,11 +86,12 @@ final class HttpGateway implements ProcessGateway {
     }
   }
 
-  private static StatusFailure.Kind classifyFailure(IOException failure) {
+  static StatusFailure.Kind classifyFailure(IOException failure) {
     return switch (failure) {
       case ConnectException _ -> StatusFailure.Kind.NOT_LISTENING;
       case ResponseException response when response.statusCode == MISDIRECTED_REQUEST ->
           StatusFailure.Kind.NOT_LISTENING;
+      case UnknownHostException _ -> StatusFailure.Kind.UNRESOLVED;
       case ResponseException _, SSLException _ -> StatusFailure.Kind.REJECTED;
       default -> StatusFailure.Kind.NO_ANSWER;
     };

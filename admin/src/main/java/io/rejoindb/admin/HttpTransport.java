@@ -56,6 +56,14 @@ public final class HttpTransport {
   public record Request(
       String pathAndQuery, @Nullable String password, @Nullable String body, Duration timeout) {}
 
+  private static final class LookupTimeoutException extends UnknownHostException {
+    private static final long serialVersionUID = 1L;
+
+    LookupTimeoutException(String host) {
+      super(host);
+    }
+  }
+
   private final ClusterId clusterId;
   private final @Nullable SSLSocketFactory tlsSocketFactory;
   private final HostResolver resolver;
@@ -95,6 +103,7 @@ public final class HttpTransport {
     return switch (failure) {
       case ConnectException _ -> "connection refused";
       case SocketTimeoutException _ -> "no answer before the timeout";
+      case LookupTimeoutException _ -> "the DNS lookup timed out";
       case UnknownHostException _ -> "the host name does not resolve";
       default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     };
@@ -104,8 +113,8 @@ public final class HttpTransport {
   private void waitForLookup(String host, Duration timeout) throws IOException {
     try {
       resolver.resolveHostWithoutFallback(host).get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      throw new IOException("the DNS lookup of " + host + " timed out", e);
+    } catch (TimeoutException _) {
+      throw new LookupTimeoutException(host);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {

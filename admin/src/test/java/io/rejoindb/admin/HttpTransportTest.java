@@ -3,6 +3,7 @@ package io.rejoindb.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.dns.HostResolver;
@@ -29,8 +30,8 @@ class HttpTransportTest {
           catchIOException(() ->
               transport.send(new MemberName("orders-0-0"), new Address("db.test", 7000), request));
 
-      assertThat(HttpTransport.describeFailure(failure))
-          .isEqualTo("the DNS lookup of db.test timed out");
+      assertThat(HttpTransport.describeFailure(failure)).isEqualTo("the DNS lookup timed out");
+      assertThat(HttpGateway.classifyFailure(failure)).isEqualTo(StatusFailure.Kind.UNRESOLVED);
     } finally {
       answer.complete(List.of());
     }

@@ -129,7 +129,7 @@ public final class GroupAnalysis {
             .formatted(
                 StatusText.formatNames(unknownMembers.stream().map(Observation::name).toList()),
                 unknownMembers.getFirst().failure()),
-        "Check the password, the [tls] settings, the certificates' dates and the network from this machine. Restart nothing on this evidence.");
+        "Check the password, the [tls] settings, the certificates' dates, DNS and the network from this machine. Restart nothing on this evidence.");
   }
 
   private Explanation explainUnconfirmedSlots() {

@@ -100,7 +100,7 @@ final class MemberAnalysis {
 
   private String explainUnreachable(Seat seat, StatusFailure failure) {
     if (findFollower(seat).filter(FollowerStatus::responsive).isPresent()) {
-      return "No status (%s), but the leader hears from it. Check the address file, its HTTP port, the password and TLS."
+      return "No status (%s), but the leader hears from it. Check the address file, DNS, its HTTP port, the password and TLS."
           .formatted(failure);
     }
     return "No status (%s). ".formatted(failure)
@@ -109,6 +109,8 @@ final class MemberAnalysis {
               "Unless it has moved, it is not running: start it, on its own volume if that still exists.";
           case NO_ANSWER ->
               "Its state is unknown: it may be paused, cut off, on a machine that is down, or expect TLS. Find out which before you replace it.";
+          case UNRESOLVED ->
+              "Its state is unknown. Check DNS on this machine; a scheduler may also remove the name of a stopped process.";
           case OTHER_LAYOUT ->
               "Give every process and command the original values under [cluster].";
           case REJECTED ->

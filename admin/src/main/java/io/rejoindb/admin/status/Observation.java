@@ -38,9 +38,7 @@ public record Observation(
   }
 
   public boolean isRejected() {
-    return failure != null
-        && (failure.kind() == StatusFailure.Kind.REJECTED
-            || failure.kind() == StatusFailure.Kind.OTHER_LAYOUT);
+    return failure != null && failure.kind().isRejection();
   }
 
   public boolean isDiskFull() {

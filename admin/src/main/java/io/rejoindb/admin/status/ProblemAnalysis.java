@@ -116,8 +116,13 @@ final class ProblemAnalysis {
   private static Key createKey(Problem.Kind kind, GroupStatus group, MemberStatus member) {
     String host = Optional.ofNullable(member.address()).map(Address::host).orElse(null);
     return switch (kind) {
-      // The advice for a stopped process must not extend to a paused one.
-      case UNREACHABLE -> new Key(kind, host, member.reason());
+      // The advice for a stopped process must not extend to a paused one. DNS fails for many hosts
+      // at once.
+      case UNREACHABLE ->
+          new Key(
+              kind,
+              member.failure() == StatusFailure.Kind.UNRESOLVED ? null : host,
+              member.reason());
       case SLOW, WRONG_CLOCK, LOW_DISK_SPACE -> new Key(kind, host, "");
       case TOKEN_LIMIT -> new Key(kind, null, group.id().toString());
       case EXPIRING_CERTIFICATE -> new Key(kind, null, "");

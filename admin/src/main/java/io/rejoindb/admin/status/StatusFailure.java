@@ -8,10 +8,17 @@ public record StatusFailure(Kind kind, String detail) {
     NOT_LISTENING,
     /** Nothing: it may be paused, cut off, or on a machine that is down. */
     NO_ANSWER,
+    /** Nothing: the lookup of its host name failed or timed out. */
+    UNRESOLVED,
     /** A process accepted the connection, but not the password, TLS or the request. */
     REJECTED,
     /** The process runs with another layout, so its peers refuse it. */
-    OTHER_LAYOUT
+    OTHER_LAYOUT;
+
+    /** Returns whether a running process caused the failure. */
+    boolean isRejection() {
+      return this == REJECTED || this == OTHER_LAYOUT;
+    }
   }
 
   @Override

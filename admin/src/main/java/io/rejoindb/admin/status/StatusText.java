@@ -84,13 +84,15 @@ public final class StatusText {
 
   private static String formatSummary(ClusterStatus status) {
     long unknownCount = status.groups().stream().filter(GroupStatus::unknown).count();
-    return "Cluster %s: %d of %s available, %d fully healthy%s.\n"
+    long slowCount = status.groups().stream().filter(StatusText::hasSlowMember).count();
+    return "Cluster %s: %d of %s available, %d fully healthy%s.%s\n"
         .formatted(
             status.cluster(),
             status.availableGroupCount(),
             formatCount(status.groupCount(), "group"),
             status.healthyGroupCount(),
-            unknownCount == 0 ? "" : ", " + unknownCount + " in an unknown state");
+            unknownCount == 0 ? "" : ", " + unknownCount + " in an unknown state",
+            slowCount == 0 ? "" : " Slow members in " + formatCount(slowCount, "group") + ".");
   }
 
   /** Of many {@code candidates}, one represents each problem. */
@@ -231,9 +233,10 @@ public final class StatusText {
   private static boolean canFinalizeUpgrade(GroupStatus group) {
     GroupFormat active = group.format();
     return active != null
+        && !active.isAtLeast(GroupFormat.LATEST)
         && group.members().stream()
             .map(MemberStatus::supportedFormat)
-            .allMatch(supported -> supported != null && !active.isAtLeast(supported));
+            .allMatch(supported -> supported != null && supported.isAtLeast(GroupFormat.LATEST));
   }
 
   /** The command is complete, however long, so that one invocation clears every waiting group. */
@@ -263,7 +266,7 @@ public final class StatusText {
   private static List<MemberName> listLossCandidates(GroupStatus group) {
     return group.members().stream()
         .filter(member -> member.state() == MemberState.UNREACHABLE)
-        .filter(member -> member.failure() != StatusFailure.Kind.REJECTED)
+        .filter(member -> member.failure() == null || !member.failure().isRejection())
         .map(MemberStatus::name)
         .filter(group.waitingFor()::contains)
         .toList();

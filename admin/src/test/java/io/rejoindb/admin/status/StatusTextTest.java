@@ -3,7 +3,11 @@ package io.rejoindb.admin.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +56,9 @@ class StatusTextTest {
     assertThat(formatStatus(cluster))
         .contains("waits for orders-0-2")
         .doesNotContain("rejoindb declare-lost");
+
+    cluster.getProcess("orders-0-2").failureKind = StatusFailure.Kind.OTHER_LAYOUT;
+    assertThat(formatStatus(cluster)).doesNotContain("rejoindb declare-lost");
   }
 
   @Test
@@ -77,6 +84,51 @@ class StatusTextTest {
         .containsOnlyOnce("unreachable: orders-witness-0 on 127.0.0.1 (50 groups).")
         .contains("slow: orders-40-2 on 127.0.0.1. It is slow: its syncs take 90 ms.", "Group 40 ")
         .doesNotContain("Group 1 ");
+  }
+
+  @Test
+  void countsGroupsWithASlowMemberInTheFirstLine() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 2);
+    cluster.reportSlowSyncs("orders-1-2", 3);
+
+    assertThat(formatStatus(cluster).lines())
+        .first()
+        .asString()
+        .endsWith(" Slow members in 1 group.");
+  }
+
+  @Test
+  void listsADnsFailureOnceForAllHosts() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    for (FakeProcess process : cluster.getProcesses(new GroupId(0))) {
+      process.address = new Address(process.name + ".test", 7000);
+      process.failureKind = StatusFailure.Kind.UNRESOLVED;
+      cluster.readAddresses().put(process.name, process.address);
+    }
+
+    assertThat(formatStatus(cluster))
+        .containsOnlyOnce("unreachable: ")
+        .contains("Check DNS on this machine")
+        .doesNotContain("paused");
+  }
+
+  @Test
+  void suggestsFinalizingOnlyOnceEveryMemberIsUpgraded() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    var upgraded =
+        new ProcessConfiguration(
+            GroupFormat.LATEST,
+            cluster.config.getLayout().getDimensions(),
+            600_000,
+            GroupFormat.INITIAL,
+            null);
+    cluster.getProcesses(new GroupId(0)).forEach(process -> process.configuration = upgraded);
+    assertThat(formatStatus(cluster)).contains("finalize-upgrade");
+
+    // Release 0.1.0 reports no configuration, and supports a format above the initial one too.
+    cluster.getProcess("orders-0-3").configuration = null;
+
+    assertThat(formatStatus(cluster)).doesNotContain("finalize-upgrade");
   }
 
   @Test
