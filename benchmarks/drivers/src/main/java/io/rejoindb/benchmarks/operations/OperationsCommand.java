@@ -61,6 +61,14 @@ public final class OperationsCommand implements Callable<Integer> {
       description = "Instead, time small requests beside large values and long pages.")
   boolean besideBulkTraffic;
 
+  @Option(
+      names = "--families",
+      split = ",",
+      paramLabel = "ELEMENTS",
+      description =
+          "Instead, time every command family on inputs of these sizes, such as 7,300,9000.")
+  List<Integer> elementCounts = List.of();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = TemporaryCluster.createDirectory();
@@ -71,6 +79,8 @@ public final class OperationsCommand implements Callable<Integer> {
       timePartition(client, jedis, "{warm-up}", SMALL_ROW_COUNT, FILLER_BYTES);
       if (besideBulkTraffic) {
         printInterferenceTable(client, jedis);
+      } else if (!elementCounts.isEmpty()) {
+        printFamilyTable(client, jedis);
       } else {
         printOperationTable(client, jedis);
       }
@@ -90,6 +100,15 @@ public final class OperationsCommand implements Callable<Integer> {
       writeRows(client, partition, 0, rowCount, FILLER_BYTES);
       for (int valueSize : valueSizes) {
         timePartition(client, jedis, partition, rowCount, valueSize).forEach(System.out::println);
+      }
+    }
+  }
+
+  private void printFamilyTable(RejoinClient client, UnifiedJedis jedis) {
+    printHeader("Elements | Element bytes");
+    for (int elementCount : elementCounts) {
+      for (TimedOperation operation : CommandFamilies.createAll(client, jedis, elementCount)) {
+        System.out.println(timeTableRow(operation, elementCount, CommandFamilies.ELEMENT_BYTES));
       }
     }
   }
@@ -125,15 +144,18 @@ public final class OperationsCommand implements Callable<Integer> {
     int pageSize = Math.min(SMALL_ROW_COUNT, Math.ceilDiv(MAX_PAGE_BYTES, valueSize));
     return TimedOperation.createAll(client, jedis, partition, createValue(valueSize), pageSize)
         .stream()
-        .map(operation ->
-            String.format(
-                Locale.ROOT,
-                "| %s | %,d | %,d | %s |",
-                operation.name(),
-                rowCount,
-                valueSize,
-                timeOperation(operation)))
+        .map(operation -> timeTableRow(operation, rowCount, valueSize))
         .toList();
+  }
+
+  private String timeTableRow(TimedOperation operation, int count, int valueSize) {
+    return String.format(
+        Locale.ROOT,
+        "| %s | %,d | %,d | %s |",
+        operation.name(),
+        count,
+        valueSize,
+        timeOperation(operation));
   }
 
   /** Alternates between the clients, so that both see the same noise. */
@@ -142,16 +164,17 @@ public final class OperationsCommand implements Callable<Integer> {
     var stockNanos = new Histogram(2);
     long endNanos = System.nanoTime() + duration.toNanos();
     do {
-      javaNanos.recordValue(timeCall(operation.name(), operation.javaCall()));
-      stockNanos.recordValue(timeCall(operation.name(), operation.stockCall()));
+      javaNanos.recordValue(timeCall(operation, operation.javaCall()));
+      stockNanos.recordValue(timeCall(operation, operation.stockCall()));
     } while (System.nanoTime() - endNanos < 0);
     return formatPercentiles(javaNanos) + " | " + formatPercentiles(stockNanos);
   }
 
-  private static long timeCall(String name, BooleanSupplier call) {
+  private static long timeCall(TimedOperation operation, BooleanSupplier call) {
+    operation.preparation().run();
     long startNanos = System.nanoTime();
     if (!call.getAsBoolean()) {
-      throw new BenchException(name + " returned an unexpected answer");
+      throw new BenchException(operation.name() + " returned an unexpected answer");
     }
     return System.nanoTime() - startNanos;
   }

@@ -17,9 +17,19 @@ import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.UnifiedJedis;
 
 /** One operation in both clients. Each call returns whether its answer was the expected one. */
-record TimedOperation(String name, BooleanSupplier javaCall, BooleanSupplier stockCall) {
+record TimedOperation(
+    String name, Runnable preparation, BooleanSupplier javaCall, BooleanSupplier stockCall) {
   private static final int PAGE_LIMIT = 10;
   private static final String FIELD = "body";
+
+  TimedOperation(String name, BooleanSupplier javaCall, BooleanSupplier stockCall) {
+    this(name, () -> {}, javaCall, stockCall);
+  }
+
+  /** Returns a copy in which {@code step} runs before each call, and is not timed. */
+  TimedOperation withPreparation(Runnable step) {
+    return new TimedOperation(name, step, javaCall, stockCall);
+  }
 
   /**
    * Returns all operations. Every write precedes the reads that depend on it.
