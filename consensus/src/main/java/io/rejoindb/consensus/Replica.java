@@ -222,6 +222,11 @@ public final class Replica {
     }
   }
 
+  /** Sets the core thread's recent time in a run queue, divided by its time on a CPU. */
+  public void setCpuWaitRatio(double ratio) {
+    member.setCpuWaitRatio(ratio);
+  }
+
   /** Has a leader name {@code name} as its standby if it can; null leaves the choice to it. */
   public void setPreferredStandby(@Nullable MemberName name) {
     if (member.data != null) {

@@ -286,9 +286,10 @@ public final class MessageCodec {
     out.writeLong(latencies.roundTripNanos());
     out.writeLong(latencies.retransmissionNanos());
     out.writeLong(latencies.schedulingNanos());
+    out.writeInt((int) Math.round(100 * latencies.contentionFactor()));
   }
 
   private static Latencies readLatencies(Decoder in) {
-    return new Latencies(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    return new Latencies(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readInt() / 100.0);
   }
 }

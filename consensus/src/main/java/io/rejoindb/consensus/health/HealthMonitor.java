@@ -108,7 +108,7 @@ public final class HealthMonitor {
       takeLocalSamples();
       slowMembers.retainPeers(latencies.keySet());
       for (Peer peer : latencies.keySet()) {
-        slowMembers.addSample(peer, estimateLeaderLatency(peer), computeMedianOfOthers(peer));
+        slowMembers.addSample(peer, estimateLeaderLatency(peer), computeBaseline(peer));
       }
     }
     Latencies own =
@@ -116,7 +116,7 @@ public final class HealthMonitor {
             sync.getMedian(),
             prober.getRoundTrip(),
             prober.getRetransmission(),
-            scheduling.getMedian());
+            scheduling.getMedian(), timers.getContentionFactor());
     prober.sendPing(own);
     if (leaderContact.isStandby(self)) {
       // The standby replaces a leader whose own measurements show nothing.
@@ -142,15 +142,15 @@ public final class HealthMonitor {
 
   /** Returns the estimate above which {@code peer} becomes degraded. */
   long computeThresholdFor(Peer peer) {
-    return computeThreshold(computeMedianOfOthers(peer), timers.getTiming());
+    return computeThreshold(computeBaseline(peer), timers.getTiming());
   }
 
-  private long computeMedianOfOthers(Peer peer) {
-    long[] others =
-        latencies.keySet().stream()
-            .filter(other -> !other.equals(peer))
-            .mapToLong(this::estimateLeaderLatency)
-            .toArray();
+  /**
+   * Returns the median of what the others would add as the leader. On a saturated machine a follower looks quick only because it needs little CPU time.
+   */
+  private long computeBaseline(Peer peer) {
+    long[] others = latencies.entrySet().stream().filter(entry -> !entry.getKey().equals(peer)).map(Map.Entry::getValue)
+      .mapToLong(other -> (long) (other.contentionFactor() * other.estimateLeaderLatency())).toArray();
     return MovingMedian.computeLowerMedian(others);
   }
 

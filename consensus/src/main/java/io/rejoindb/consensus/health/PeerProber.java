@@ -116,7 +116,7 @@ public final class PeerProber {
                 reported.syncNanos(),
                 roundTrip,
                 reported.retransmissionNanos(),
-                reported.schedulingNanos()));
+                reported.schedulingNanos(), reported.contentionFactor()));
       }
     });
     return latencies;

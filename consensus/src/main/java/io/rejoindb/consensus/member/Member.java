@@ -156,6 +156,10 @@ public final class Member {
     }
   }
 
+  public void setCpuWaitRatio(double ratio) {
+    timers.setCpuWaitRatio(ratio);
+  }
+
   /** Ends a pass, and returns the host time at which the next one is due. */
   public long finishPass() {
     runPass();

@@ -30,7 +30,15 @@ public final class SilenceTimeout {
   }
 
   public long getNanos() {
+    return Math.max(getContendedNanos(), getUncontendedNanos()); }
+
+  private long getUncontendedNanos() {
     return isExtended() ? extendedTimeout : timing.electionTimeout();
+  }
+
+  /** A process that waits for a CPU itself would be no better than a leader that does. */
+  private long getContendedNanos() {
+    return Math.min(getMaximum(), (long) (timers.getContentionFactor() * getMinStandbyNanos()));
   }
 
   /** Returns the silence after which the standby, which gets twice the heartbeats, campaigns. */
@@ -38,13 +46,13 @@ public final class SilenceTimeout {
     if (isExtended() || timers.isStarved()) {
       return getNanos();
     }
-    long base =
-        (long)
-            Math.max(
-                STANDBY_SHARE * timing.electionTimeout(),
-                MIN_STANDBY_HEARTBEAT_COUNT * timing.heartbeatInterval());
-    return Math.min(
-        timing.electionTimeout(), timers.isDue(raiseEndTime) ? base : raisedStandbyTimeout);
+    long raisedTimeout = timers.isDue(raiseEndTime) ? 0 : raisedStandbyTimeout;
+    return Math.max(getContendedNanos(), Math.min(timing.electionTimeout(), raisedTimeout));
+  }
+
+  private long getMinStandbyNanos() {
+    double timeout = Math.max(STANDBY_SHARE * timing.electionTimeout(), MIN_STANDBY_HEARTBEAT_COUNT * timing.heartbeatInterval());
+    return Math.min(timing.electionTimeout(), (long) timeout);
   }
 
   /** Records that a leader was replaced for a silence that ended after {@code duration}. */
@@ -76,7 +84,7 @@ public final class SilenceTimeout {
   }
 
   private void extendTo(long timeout) {
-    if (timeout >= getNanos()) {
+    if (timeout >= getUncontendedNanos()) {
       extendedTimeout = timeout;
       extensionEndTime = timers.now() + EXTENSION_WARM_UP_COUNT * timing.warmUpTime();
     }

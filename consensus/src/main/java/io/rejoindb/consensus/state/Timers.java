@@ -38,6 +38,7 @@ public final class Timers {
   private long hostDeadline;
   private long resumeTime = MIN_TIME;
   private int stallCount;
+  private double cpuWaitRatio;
   private long tickDeadline;
   private long passDeadline = NEVER;
 
@@ -83,6 +84,15 @@ public final class Timers {
   /** Returns when a pass last ran late. Messages may have waited unread until then. */
   long getResumeTime() {
     return resumeTime;
+  }
+
+  public void setCpuWaitRatio(double ratio) {
+    cpuWaitRatio = ratio;
+  }
+
+  /** Returns the core thread's time in a run queue over its time on a CPU, but at least 1. */
+  public double getContentionFactor() {
+    return Math.max(1, cpuWaitRatio);
   }
 
   boolean isStarved() {
