@@ -28,6 +28,23 @@ class CommandCostTest {
     assertThat(replica.call("GET {t}c")).isEqualTo("1");
   }
 
+  @Test
+  void randomFieldsReachAllOfALargeHashWithoutLeavingTheLoop() {
+    int fieldCount = 200;
+    for (int index = 0; index < fieldCount; index++) {
+      replica.call("HSET h f" + index + " " + "v".repeat(8_000));
+    }
+    replica.submittedPools.clear();
+
+    assertThat(
+            Stream.generate(() -> replica.call("HRANDFIELD h"))
+                .limit(100_000)
+                .distinct()
+                .limit(fieldCount))
+        .hasSize(fieldCount);
+    assertThat(replica.submittedPools).isEmpty();
+  }
+
   static Stream<String> listSlowRequests() {
     return Stream.of(
         "INCRBYFLOAT {t}a 1e4900",

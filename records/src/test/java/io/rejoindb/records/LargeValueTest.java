@@ -49,6 +49,26 @@ class LargeValueTest extends ServingFixture {
     assertThat(call(read)).endsWith(expectedSuffix);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SET a 1 IFEQ $, OK",
+    "RJ.ONCE a token delifeq a $, 1",
+    "RJ.TXN a IF a VALUE EQ $ DO 2 DEL a, [1 [1]]",
+    "RJ.TXN a IF a FIELD f NE $ DO 2 DEL a, [0 0]"
+  })
+  void operandOfAComparisonIsNotLogged(String write, String expectedReply) {
+    call("SET a $");
+    int entryCount = leader.getLog().size();
+
+    assertThat(call(write)).isEqualTo(expectedReply);
+    assertThat(
+            leader.getLog().stream()
+                .skip(entryCount)
+                .mapToInt(entry -> entry.payload().length)
+                .sum())
+        .isLessThan(CHUNK_BYTES);
+  }
+
   @Test
   void execStagesTheValuesOfAllItsCommands() {
     List<Request> queued =

@@ -6,10 +6,10 @@ import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.Reply;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A data command: how it is routed, and how it is executed. */
@@ -138,7 +138,27 @@ public final class Command {
             : this;
     return effective == null || !effective.isWrite() || RANGE_WRITE_NAMES.contains(effective.name)
         ? List.of()
-        : Arrays.stream(arguments).filter(word -> ChunkedValue.isLarge(word.length)).toList();
+        : IntStream.range(1, arguments.length)
+            .filter(index ->
+                ChunkedValue.isLarge(arguments[index].length)
+                    && !isOperand(new Arguments(name, arguments), index))
+            .mapToObj(index -> arguments[index])
+            .toList();
+  }
+
+  /**
+   * Returns whether the word at {@code index} looks like the operand of a comparison. A value that
+   * is mistaken for one is still stored, but without staging.
+   */
+  private static boolean isOperand(Arguments arguments, int index) {
+    return switch (arguments.getKeyword(index - 1)) {
+      case "IFEQ" -> index > 3;
+      case "EQ", "NE" ->
+          index > 5
+              && (arguments.getKeyword(index - 2).equals("VALUE")
+                  || arguments.getKeyword(index - 3).equals("FIELD"));
+      default -> index > 1 && arguments.getKeyword(index - 2).equals("DELIFEQ");
+    };
   }
 
   /**

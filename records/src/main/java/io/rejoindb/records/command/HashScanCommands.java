@@ -21,8 +21,10 @@ final class HashScanCommands {
   private static final String HRANDFIELD = "hrandfield";
   private static final long MAX_RANDOM_COUNT = 1 << 20;
 
-  /** A hash that has more fields than this, and than are asked for, is sampled by a seek. */
-  private static final long SAMPLE_SIZE = 1024;
+  /**
+   * A large hash is sampled by this many consecutive fields, which evens out the gaps between them.
+   */
+  private static final long SAMPLE_SIZE = 32;
 
   private HashScanCommands() {}
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.records.store.EntryAnnotation;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.feed.HashField;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ public final class HashEditor extends HashReader {
   private long hashId;
   private int smallBytes;
   private boolean isModified;
+
+  /** All field rows of a hash that this editor has made large. No other needs a lookup. */
+  private @Nullable Set<RowKey> createdFieldKeys;
 
   HashEditor(KeyspaceWriter writer, RowKey rowKey, @Nullable StoredRecord original) {
     super(writer, original);
@@ -56,7 +61,9 @@ public final class HashEditor extends HashReader {
       convertToLargeHash();
     }
     RowKey fieldKey = RowKeys.forField(requireNonNull(fieldPrefix), name);
-    boolean isNew = !releaseFieldValue(fieldKey);
+    boolean isNew =
+        (createdFieldKeys != null && createdFieldKeys.add(fieldKey))
+            || !releaseFieldValue(fieldKey);
     if (isLarge
         && writer.canWriteChunks()
         && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
@@ -140,8 +147,11 @@ public final class HashEditor extends HashReader {
     hashId = writer.allocateVersion();
     writer.overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.CREATED, hashId));
     byte[] prefix = RowKeys.forHash(RowKeys.getSlot(rowKey), hashId);
+    createdFieldKeys = new HashSet<>();
     for (HashField field : smallFields) {
-      writer.putRow(RowKeys.forField(prefix, field.name()), field.value());
+      RowKey fieldKey = RowKeys.forField(prefix, field.name());
+      createdFieldKeys.add(fieldKey);
+      writer.putRow(fieldKey, field.value());
     }
     fieldPrefix = prefix;
     largeFieldCount = smallFields.size();
