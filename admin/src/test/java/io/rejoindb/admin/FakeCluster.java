@@ -155,7 +155,7 @@ public final class FakeCluster implements ProcessGateway {
     var health =
         new MemberHealth(
             createFollower(member).peer(),
-            new Latencies(90_000_000, 0, 0, 0, 1),
+            new Latencies(90_000_000, 0, 0, 0, 100),
             "its syncs take 90 ms");
     getProcesses(client.getGroupOf(member.name)).stream()
         .limit(reporterCount)

@@ -286,10 +286,11 @@ public final class MessageCodec {
     out.writeLong(latencies.roundTripNanos());
     out.writeLong(latencies.retransmissionNanos());
     out.writeLong(latencies.schedulingNanos());
-    out.writeInt((int) Math.round(100 * latencies.contentionFactor()));
+    out.writeInt(latencies.contentionPercent());
   }
 
   private static Latencies readLatencies(Decoder in) {
-    return new Latencies(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readInt() / 100.0);
+    return new Latencies(
+        in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readInt());
   }
 }

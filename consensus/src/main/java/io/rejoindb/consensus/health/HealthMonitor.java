@@ -116,7 +116,8 @@ public final class HealthMonitor {
             sync.getMedian(),
             prober.getRoundTrip(),
             prober.getRetransmission(),
-            scheduling.getMedian(), timers.getContentionFactor());
+            scheduling.getMedian(),
+            (int) (100 * timers.getContentionFactor()));
     prober.sendPing(own);
     if (leaderContact.isStandby(self)) {
       // The standby replaces a leader whose own measurements show nothing.
@@ -146,11 +147,16 @@ public final class HealthMonitor {
   }
 
   /**
-   * Returns the median of what the others would add as the leader. On a saturated machine a follower looks quick only because it needs little CPU time.
+   * Returns the median of what the others would add as the leader. On a saturated machine a
+   * follower looks quick only because it needs little CPU time.
    */
   private long computeBaseline(Peer peer) {
-    long[] others = latencies.entrySet().stream().filter(entry -> !entry.getKey().equals(peer)).map(Map.Entry::getValue)
-      .mapToLong(other -> (long) (other.contentionFactor() * other.estimateLeaderLatency())).toArray();
+    long[] others =
+        latencies.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(peer))
+            .map(Map.Entry::getValue)
+            .mapToLong(other -> other.estimateLeaderLatency() * other.contentionPercent() / 100)
+            .toArray();
     return MovingMedian.computeLowerMedian(others);
   }
 

@@ -116,7 +116,8 @@ public final class PeerProber {
                 reported.syncNanos(),
                 roundTrip,
                 reported.retransmissionNanos(),
-                reported.schedulingNanos(), reported.contentionFactor()));
+                reported.schedulingNanos(),
+                reported.contentionPercent()));
       }
     });
     return latencies;

@@ -6,6 +6,7 @@ import io.rejoindb.consensus.health.LeaderHealth;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.LeaderCounter;
@@ -130,9 +131,9 @@ public final class StandbySelector {
     List<Progress> candidates = listCandidates();
     Comparator<Progress> ranks = compareRanks();
     Progress best = candidates.stream().min(ranks.thenComparing(compareEquals())).orElse(null);
-    if (best == null || standby == null || !candidates.contains(standby)) {
+    if (standby == null || (!candidates.contains(standby) && !mayWaitForCpu(standby))) {
       setStandby(best);
-    } else if (ranks.compare(best, standby) == 0) {
+    } else if (best != null && candidates.contains(standby) && ranks.compare(best, standby) == 0) {
       outrankedSinceTime = Timers.NEVER;
     } else {
       outrankedSinceTime = Math.min(outrankedSinceTime, timers.now());
@@ -141,6 +142,14 @@ public final class StandbySelector {
         setStandby(best);
       }
     }
+  }
+
+  /** On saturated machines every voter lags at times, and each new standby adds to the load. */
+  private boolean mayWaitForCpu(Progress voter) {
+    return timers.getContentionFactor() > 1
+        && followers.getAll().contains(voter)
+        && followers.getRole(voter) == Role.VOTER
+        && !voter.getReport().has(Report.Flag.LEAVING);
   }
 
   private Comparator<Progress> compareFitness() {

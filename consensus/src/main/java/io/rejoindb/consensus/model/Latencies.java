@@ -10,10 +10,14 @@ import java.time.Duration;
  * @param retransmissionNanos the mean delay that the packet loss to the median peer adds to a
  *     request
  * @param schedulingNanos how late the core's timer fires
- * @param contentionFactor the core thread's time in a run queue over its time on a CPU, but at least 1
+ * @param contentionPercent the core thread's time in a run queue, in percent of its time on a CPU, but at least 100
  */
 public record Latencies(
-    long syncNanos, long roundTripNanos, long retransmissionNanos, long schedulingNanos, double contentionFactor) {
+    long syncNanos,
+    long roundTripNanos,
+    long retransmissionNanos,
+    long schedulingNanos,
+    int contentionPercent) {
   /** A request and its reply each wait for Linux's minimum retransmission timeout if lost. */
   private static final long NANOS_PER_LOSS = Duration.ofMillis(2 * 200).toNanos();
 

@@ -30,7 +30,8 @@ public final class SilenceTimeout {
   }
 
   public long getNanos() {
-    return Math.max(getContendedNanos(), getUncontendedNanos()); }
+    return Math.max(getContendedNanos(), getUncontendedNanos());
+  }
 
   private long getUncontendedNanos() {
     return isExtended() ? extendedTimeout : timing.electionTimeout();
@@ -51,7 +52,10 @@ public final class SilenceTimeout {
   }
 
   private long getMinStandbyNanos() {
-    double timeout = Math.max(STANDBY_SHARE * timing.electionTimeout(), MIN_STANDBY_HEARTBEAT_COUNT * timing.heartbeatInterval());
+    double timeout =
+        Math.max(
+            STANDBY_SHARE * timing.electionTimeout(),
+            MIN_STANDBY_HEARTBEAT_COUNT * timing.heartbeatInterval());
     return Math.min(timing.electionTimeout(), (long) timeout);
   }
 

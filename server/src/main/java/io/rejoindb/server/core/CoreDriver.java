@@ -27,7 +27,8 @@ final class CoreDriver implements PeerListener {
   private final Runnable afterFlush;
   private final Consumer<Throwable> onFailure;
   private final Runnable endPassTask = this::endPass;
-  private final CpuWaitMeter cpuWait = new CpuWaitMeter(CpuWaitMeter.CALLING_THREAD, System.nanoTime());
+  private final CpuWaitMeter cpuWait =
+      new CpuWaitMeter(CpuWaitMeter.CALLING_THREAD, System.nanoTime());
   private @Nullable Replica replica;
   private boolean inPass;
   private @Nullable Future<?> timer;
@@ -114,7 +115,7 @@ final class CoreDriver implements PeerListener {
     }
     try {
       replica.setCpuWaitRatio(cpuWait.measureRatio(System.nanoTime()));
-replica.setTime(System.nanoTime());
+      replica.setTime(System.nanoTime());
       armTimer(replica.flush());
       afterFlush.run();
     } catch (RuntimeException | Error failure) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.network.LinkQuality;
@@ -69,6 +70,27 @@ class DegradedMemberTest {
     HealthyGroup.splitNames("ABCDEW").forEach(name -> injectFault(fault, name));
 
     assertThat(countElectionsFor(30 * SECOND)).isZero();
+  }
+
+  @Test
+  void leaderStaysIfTheOthersWaitForACpuToo() {
+    setCpuWaitRatio("ABCDE", 10);
+    injectFault(Fault.DELAY, "A");
+
+    assertThat(countElectionsFor(10 * SECOND)).isZero();
+    setCpuWaitRatio("BCDE", 0.5);
+    assertThat(countElectionsFor(5 * SECOND)).isOne();
+  }
+
+  @Test
+  void pausesOnSaturatedMachinesChangeNeitherLeaderNorStandby() {
+    setCpuWaitRatio("ABCDE", 10);
+    long namingCount = group.countEvents(ReplicaEvent.Kind.STANDBY_NAMED);
+
+    group.pauseMembers(group.getStandbyName(), 600 * MILLISECOND);
+    assertThat(group.countEvents(ReplicaEvent.Kind.STANDBY_NAMED)).isEqualTo(namingCount);
+    assertThat(group.countElections(() -> group.pauseMembers("A", 600 * MILLISECOND))).isZero();
+    assertThat(group.countElections(() -> group.pauseMembers("A", 2 * SECOND))).isPositive();
   }
 
   @Test
@@ -246,6 +268,11 @@ class DegradedMemberTest {
           assertThat(member.peer().name().value()).isEqualTo(name);
           assertThat(member.degradedReason()).contains(fault.reason);
         });
+  }
+
+  private void setCpuWaitRatio(String names, double ratio) {
+    HealthyGroup.splitNames(names)
+        .forEach(name -> group.getCore(name).deliver(replica -> replica.setCpuWaitRatio(ratio)));
   }
 
   private long countElectionsFor(long duration) {
