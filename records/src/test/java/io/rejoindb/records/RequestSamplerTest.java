@@ -12,13 +12,22 @@ import org.junit.jupiter.api.Test;
 class RequestSamplerTest {
   private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  private final RequestSampler sampler = new RequestSampler(0);
+  private boolean isCpuSaturated;
+  private final RequestSampler sampler = new RequestSampler(0, () -> isCpuSaturated);
   private long nowNanos;
 
   @Test
   void samplesDenselyAndThenSparsely() {
     assertThat(countSamples("GET a", 4)).isEqualTo(4_000);
     assertThat(countSamples("GET a", 20)).isEqualTo(1_000);
+  }
+
+  @Test
+  void postponesTheDenseSampleOnASaturatedMachine() {
+    isCpuSaturated = true;
+    assertThat(countSamples("GET a", 4)).isEqualTo(200);
+    isCpuSaturated = false;
+    assertThat(countSamples("GET a", 4)).isEqualTo(4_000);
   }
 
   @Test

@@ -5,14 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.records.store.RowFamily;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingTest {
   private final SteppedReplica replica = new SteppedReplica();
+
+  @Test
+  void writesShareAnEntryOnASaturatedMachine() {
+    replica.isCpuSaturated = true;
+    replica.isCommitHeld = true;
+    int entryCount = replica.log.size();
+    List<SteppedConnection> connections =
+        Stream.generate(() -> replica.start("INCR a")).limit(10).toList();
+
+    replica.isCommitHeld = false;
+    replica.runUntilIdle();
+
+    assertThat(connections).flatMap(SteppedConnection::getReplies).hasSize(10).contains("10");
+    assertThat(replica.log).hasSize(entryCount + 3);
+  }
 
   @Test
   void cachedRequestsNeedNoWorker() {

@@ -66,6 +66,7 @@ final class SteppedReplica implements ServingPort, Workers {
   long clockSkewMillis;
   boolean isCommitHeld;
   boolean isApplyHeld;
+  boolean isCpuSaturated;
 
   private final Random random;
   private final List<Map.Entry<Pool, Runnable>> workerTasks = new ArrayList<>();
@@ -114,6 +115,11 @@ final class SteppedReplica implements ServingPort, Workers {
     service.startServing(
         new ServingSession(++sessionCount, history, new Term(1), new LogIndex(log.size())), store);
     runUntilIdle();
+  }
+
+  @Override
+  public boolean isCpuSaturated() {
+    return isCpuSaturated;
   }
 
   SteppedConnection connect() {

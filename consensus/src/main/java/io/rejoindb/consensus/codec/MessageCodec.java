@@ -290,7 +290,6 @@ public final class MessageCodec {
   }
 
   private static Latencies readLatencies(Decoder in) {
-    return new Latencies(
-        in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readInt());
+    return new Latencies(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readInt());
   }
 }

@@ -125,8 +125,14 @@ public final class HealthMonitor {
     }
     latencies = prober.listPeerLatencies();
     latencies.put(self, own);
+    schedule.setOutliersIgnored(isMajoritySaturated());
     degradedPeers.retainAll(latencies.keySet());
     latencies.keySet().forEach(this::classifyMember);
+  }
+
+  private boolean isMajoritySaturated() {
+    long[] percents = latencies.values().stream().mapToLong(Latencies::contentionPercent).toArray();
+    return MovingMedian.computeLowerMedian(percents) > 100 * Timing.SATURATED_CPU_WAIT_RATIO;
   }
 
   private void takeLocalSamples() {

@@ -17,6 +17,7 @@ public final class ProbeSchedule {
   private final Timers timers;
   private final Timer timer;
   private int remainingFrequentCount;
+  private boolean outliersIgnored;
 
   public ProbeSchedule(Timers timers) {
     this.timers = timers;
@@ -39,9 +40,15 @@ public final class ProbeSchedule {
     return lateness;
   }
 
+  /** Among saturated machines most samples are outliers, and more probes only add load. */
+  void setOutliersIgnored(boolean ignored) {
+    outliersIgnored = ignored;
+  }
+
   void recordSample(long sample, long median) {
-    if (Math.max(sample, median)
-        > HealthMonitor.computeThreshold(Math.min(sample, median), timers.getTiming())) {
+    if (!outliersIgnored
+        && Math.max(sample, median)
+            > HealthMonitor.computeThreshold(Math.min(sample, median), timers.getTiming())) {
       boolean wasSparse = remainingFrequentCount == 0;
       remainingFrequentCount = FREQUENT_PROBE_COUNT;
       if (wasSparse) {

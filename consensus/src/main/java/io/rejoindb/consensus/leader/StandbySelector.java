@@ -146,7 +146,7 @@ public final class StandbySelector {
 
   /** On saturated machines every voter lags at times, and each new standby adds to the load. */
   private boolean mayWaitForCpu(Progress voter) {
-    return timers.getContentionFactor() > 1
+    return timers.isCpuSaturated()
         && followers.getAll().contains(voter)
         && followers.getRole(voter) == Role.VOTER
         && !voter.getReport().has(Report.Flag.LEAVING);

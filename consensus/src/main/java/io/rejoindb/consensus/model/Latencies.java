@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param retransmissionNanos the mean delay that the packet loss to the median peer adds to a
  *     request
  * @param schedulingNanos how late the core's timer fires
- * @param contentionPercent the core thread's time in a run queue, in percent of its time on a CPU, but at least 100
+ * @param contentionPercent the core thread's time in a run queue, in percent of its time on a CPU,
+ *     but at least 100
  */
 public record Latencies(
     long syncNanos,

@@ -36,6 +36,9 @@ public record Timing(
           Duration.ofSeconds(10).toNanos(),
           64L << 20);
 
+  /** A machine is saturated if a core waits for a CPU this many times as long as it runs. */
+  public static final double SATURATED_CPU_WAIT_RATIO = 2;
+
   private static final int ELECTION_TIMEOUTS_PER_HOLD_DOWN = 12_000;
 
   /** Returns how long a needless change of leader makes the next one harder: an hour by default. */

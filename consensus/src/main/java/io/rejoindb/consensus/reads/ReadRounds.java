@@ -91,12 +91,14 @@ public final class ReadRounds {
 
   /**
    * Rounds overlap freely while they take less than the least hedge delay. On a slower network the
-   * reads of nearly a round trip share one, which bounds the packets of a group.
+   * reads of nearly a round trip share one, which bounds the packets of a group. On a saturated
+   * machine they never overlap.
    */
   private boolean isNextRoundDue() {
     return pendingRounds.isEmpty()
-        || timers.now() - pendingRounds.getLast().startTime()
-            >= majorityLatency.getLatency() - timing.hedgeDelay();
+        || (!timers.isCpuSaturated()
+            && timers.now() - pendingRounds.getLast().startTime()
+                >= majorityLatency.getLatency() - timing.hedgeDelay());
   }
 
   private void hedgeRound(PendingRound oldest) {

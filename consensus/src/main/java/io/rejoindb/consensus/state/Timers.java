@@ -95,6 +95,14 @@ public final class Timers {
     return Math.max(1, cpuWaitRatio);
   }
 
+  /**
+   * Returns whether the core mostly waits for a CPU, so that less work is quicker than an early
+   * start.
+   */
+  public boolean isCpuSaturated() {
+    return cpuWaitRatio > Timing.SATURATED_CPU_WAIT_RATIO;
+  }
+
   boolean isStarved() {
     return stallCount == STARVED_STALL_COUNT;
   }

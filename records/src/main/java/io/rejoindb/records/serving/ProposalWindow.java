@@ -15,6 +15,11 @@ final class ProposalWindow {
   /** While this many entries await their commit, requests accumulate into a larger one. */
   private static final int MAX_UNCOMMITTED_COUNT = 16;
 
+  /** On a saturated machine this many small entries do, since each costs every replica a sync. */
+  private static final int MAX_SATURATED_SMALL_COUNT = 2;
+
+  private static final long SMALL_ENTRY_BYTES = 64 << 10;
+
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /** The most applied changes that the overlay keeps for the sake of slow fetches. */
@@ -26,6 +31,7 @@ final class ProposalWindow {
   private final Runnable onRejected;
   private final ArrayDeque<Proposal> unappliedProposals = new ArrayDeque<>();
   private int uncommittedCount;
+  private int uncommittedSmallCount;
   private long unappliedBytes;
   private long appliedCount;
   private long releasedCount;
@@ -46,7 +52,9 @@ final class ProposalWindow {
   }
 
   boolean hasCapacity() {
-    return uncommittedCount < MAX_UNCOMMITTED_COUNT && unappliedBytes < MAX_UNAPPLIED_BYTES;
+    return uncommittedCount < MAX_UNCOMMITTED_COUNT
+        && unappliedBytes < MAX_UNAPPLIED_BYTES
+        && (uncommittedSmallCount < MAX_SATURATED_SMALL_COUNT || !context.port().isCpuSaturated());
   }
 
   /** Returns how many entries of the session are known to be applied. */
@@ -74,6 +82,7 @@ final class ProposalWindow {
     proposal.sizeBytes = overlay.getSealedBytes() - startBytes;
     unappliedBytes += proposal.sizeBytes;
     uncommittedCount++;
+    uncommittedSmallCount += proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
     unappliedProposals.add(proposal);
     context.port().propose(context.session(), payload, new Callback(proposal));
   }
@@ -134,6 +143,7 @@ final class ProposalWindow {
           .execute(() -> {
             proposal.committedIndex = position.index();
             uncommittedCount--;
+            uncommittedSmallCount -= proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
             proposal.runCommitActions(position.index());
             onProgress.run();
           });

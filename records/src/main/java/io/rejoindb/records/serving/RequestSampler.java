@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Chooses the requests that a leader mirrors to its standby. It takes bursts of consecutive
@@ -21,13 +22,18 @@ public final class RequestSampler {
   /** A request counts as one unit, and one more for each multiple of this size. */
   private static final int UNIT_BYTES = 4 << 10;
 
+  private final BooleanSupplier isCpuSaturated;
   private volatile long nextBurstNanos;
   private long burstStartNanos;
   private long burstCount;
   private long usedUnitCount;
 
-  /** Creates the sampler for a cold standby. It takes no request before {@code startNanos}. */
-  public RequestSampler(long startNanos) {
+  /**
+   * Creates the sampler for a cold standby. It takes no request before {@code startNanos}, and few
+   * while {@code isCpuSaturated}.
+   */
+  public RequestSampler(long startNanos, BooleanSupplier isCpuSaturated) {
+    this.isCpuSaturated = isCpuSaturated;
     nextBurstNanos = startNanos;
   }
 
@@ -52,7 +58,9 @@ public final class RequestSampler {
     usedUnitCount += unitCount;
     if (usedUnitCount >= BURST_UNIT_COUNT) {
       long intervalNanos =
-          ++burstCount < DENSE_BURST_COUNT ? DENSE_INTERVAL_NANOS : SPARSE_INTERVAL_NANOS;
+          !isCpuSaturated.getAsBoolean() && ++burstCount < DENSE_BURST_COUNT
+              ? DENSE_INTERVAL_NANOS
+              : SPARSE_INTERVAL_NANOS;
       nextBurstNanos = burstStartNanos + intervalNanos * usedUnitCount / BURST_UNIT_COUNT;
       usedUnitCount = 0;
     }

@@ -15,6 +15,11 @@ public interface ServingPort extends ExecutionListener {
   /** Calls {@code Replica.confirmRead}. */
   void confirmRead(ServingSession session, ReadCallback callback);
 
+  /** Returns whether the process mostly waits for a CPU. */
+  default boolean isCpuSaturated() {
+    return false;
+  }
+
   /**
    * Calls {@code Replica.queryEntries}. The callback runs once, on the core's thread, and must pass
    * any decoding on to a worker. The default is for a host without a log.

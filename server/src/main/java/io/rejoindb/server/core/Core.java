@@ -48,7 +48,9 @@ public final class Core implements CoreExecutor {
     this.host = host;
     this.identity = identity;
     this.observer = observer;
-    this.driver = new CoreDriver(host.getEventLoop(), this::flushEndpoint, this::handleFailure);
+    this.driver =
+        new CoreDriver(
+            host.getEventLoop(), host.getCpuWait(), this::flushEndpoint, this::handleFailure);
     this.view = CoreView.createEmpty(identity.group());
   }
 

@@ -27,8 +27,7 @@ final class CoreDriver implements PeerListener {
   private final Runnable afterFlush;
   private final Consumer<Throwable> onFailure;
   private final Runnable endPassTask = this::endPass;
-  private final CpuWaitMeter cpuWait =
-      new CpuWaitMeter(CpuWaitMeter.CALLING_THREAD, System.nanoTime());
+  private final CpuWaitMeter cpuWait;
   private @Nullable Replica replica;
   private boolean inPass;
   private @Nullable Future<?> timer;
@@ -40,7 +39,12 @@ final class CoreDriver implements PeerListener {
    * @param onFailure receives what an event threw. The core's state is then unknown, and it has
    *     been stopped.
    */
-  CoreDriver(EventLoop eventLoop, Runnable afterFlush, Consumer<Throwable> onFailure) {
+  CoreDriver(
+      EventLoop eventLoop,
+      CpuWaitMeter cpuWait,
+      Runnable afterFlush,
+      Consumer<Throwable> onFailure) {
+    this.cpuWait = cpuWait;
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.afterFlush = afterFlush;
     this.onFailure = onFailure;

@@ -42,6 +42,8 @@ public final class CoreHost {
   private final RandomGenerator random;
   private final EventLog eventLog;
   private final Consumer<Throwable> onFailure;
+  private final CpuWaitMeter cpuWait =
+      new CpuWaitMeter(CpuWaitMeter.CALLING_THREAD, System.nanoTime());
   private final Set<Core> runningCores = new HashSet<>();
 
   /** The running cores under this process's own name, that is, all but a donor. */
@@ -146,6 +148,15 @@ public final class CoreHost {
 
   public void addViewListener(Consumer<CoreView> listener) {
     viewListeners.add(listener);
+  }
+
+  /** Returns whether the cores mostly wait for a CPU. Any thread may call it. */
+  public boolean isCpuSaturated() {
+    return cpuWait.getRatio() > Timing.SATURATED_CPU_WAIT_RATIO;
+  }
+
+  CpuWaitMeter getCpuWait() {
+    return cpuWait;
   }
 
   EventLoop getEventLoop() {

@@ -14,10 +14,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class CpuWaitMeter {
   static final Path CALLING_THREAD = Path.of("/proc/thread-self/schedstat");
-  static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The weight that each sample leaves to the earlier ones. */
-  private static final double DECAY = 0.75;
+  private static final double DECAY = 0.6;
 
   private final Path statisticsFile;
   private long nextSampleNanos;
@@ -25,6 +25,7 @@ final class CpuWaitMeter {
   private long totalWaitNanos;
   private double recentRunNanos;
   private double recentWaitNanos;
+  private volatile double ratio;
 
   CpuWaitMeter(Path statisticsFile, long nowNanos) {
     this.statisticsFile = statisticsFile;
@@ -35,8 +36,14 @@ final class CpuWaitMeter {
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       takeSample();
+      ratio = recentWaitNanos / Math.max(1, recentRunNanos);
     }
-    return recentWaitNanos / Math.max(1, recentRunNanos);
+    return ratio;
+  }
+
+  /** Returns the last measured ratio. Any thread may call it. */
+  double getRatio() {
+    return ratio;
   }
 
   private void takeSample() {

@@ -8,6 +8,7 @@ import io.rejoindb.resp.RespEncoder;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a sample of a leader's requests to its standby's {@link ShadowFrontend}. Thread-safe. */
@@ -34,11 +35,13 @@ public final class RequestMirror {
   }
 
   /** Mirrors to {@code channel}, which has no framing, until it closes. */
-  public void startMirroring(Channel channel) {
+  public void startMirroring(Channel channel, BooleanSupplier isCpuSaturated) {
     // The standby initializes the request path even if the group is idle.
     SyntheticRequests.sendRequests(channel);
     nextFlushNanos = new NettyTaskLoop(channel.eventLoop()).getNanos();
-    target = new Target(channel, new RequestSampler(servingStartNanos + START_DELAY_NANOS));
+    target =
+        new Target(
+            channel, new RequestSampler(servingStartNanos + START_DELAY_NANOS, isCpuSaturated));
   }
 
   /** Returns whether any client has sent this process a request for its group. */

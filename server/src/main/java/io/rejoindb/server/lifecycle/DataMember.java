@@ -310,6 +310,11 @@ final class DataMember implements Member {
     }
 
     @Override
+    public boolean isCpuSaturated() {
+      return node.isCpuSaturated();
+    }
+
+    @Override
     public void queryEntries(
         ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
       requireNonNull(core).queryEntries(session, query, callback);

@@ -144,6 +144,11 @@ final class Node implements NodeHandle {
     return network;
   }
 
+  @Override
+  public boolean isCpuSaturated() {
+    return coreHost.isCpuSaturated();
+  }
+
   CoreHost getCoreHost() {
     return coreHost;
   }

@@ -47,6 +47,9 @@ public interface NodeHandle {
 
   NodeState getState();
 
+  /** Returns whether the core mostly waits for a CPU. */
+  boolean isCpuSaturated();
+
   GroupClock getGroupClock();
 
   /** Returns the record service, or null in a witness. */

@@ -81,7 +81,7 @@ public final class StandbyWarmer {
   private void startMirroring(Channel channel) {
     channel.pipeline().addLast(new FrameHandler(_ -> {}));
     PeerTransport.removeFraming(channel);
-    frontend.getMirror().startMirroring(channel);
+    frontend.getMirror().startMirroring(channel, node::isCpuSaturated);
   }
 
   private void acceptChannel(Channel channel) {

@@ -41,6 +41,7 @@ class CoreDriverTest {
   private final CoreDriver driver =
       new CoreDriver(
           eventLoop,
+          new CpuWaitMeter(CpuWaitMeter.CALLING_THREAD, System.nanoTime()),
           () -> eventCountAtFirstFlush.complete(eventCount.get()),
           eventCountAtFirstFlush::completeExceptionally);
 

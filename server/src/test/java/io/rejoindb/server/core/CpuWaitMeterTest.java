@@ -25,6 +25,6 @@ class CpuWaitMeterTest {
       Files.writeString(file, 1000 * sample + " 8000 5\n");
       ratio = meter.measureRatio(sample * SAMPLE_INTERVAL_NANOS);
     }
-    assertThat(ratio).isBetween(0.1, 0.2);
+    assertThat(ratio).isBetween(0.01, 0.1);
   }
 }

@@ -55,7 +55,7 @@ final class StandbyHost {
             coreLoop,
             this::connect,
             Purpose.MIRROR,
-            (_, channel) -> frontend.getMirror().startMirroring(channel));
+            (_, channel) -> frontend.getMirror().startMirroring(channel, () -> false));
   }
 
   void onViewChanged(CoreView view) {

@@ -75,6 +75,7 @@ class DegradedMemberTest {
   @Test
   void leaderStaysIfTheOthersWaitForACpuToo() {
     setCpuWaitRatio("ABCDE", 10);
+    group.loop.runFor(3 * SECOND); // Every member gets a ping from each other.
     injectFault(Fault.DELAY, "A");
 
     assertThat(countElectionsFor(10 * SECOND)).isZero();
