@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one connected process, in one term. */
 public final class Progress {
+  private static final int CHUNK_BYTE_COUNT = 256 << 10;
+
   private static final int MAX_IN_FLIGHT_BYTE_COUNT = 8 << 20;
   private static final int MAX_IN_FLIGHT_APPEND_COUNT = 512;
 
-  private record InFlightAppend(LogIndex lastIndex, long byteCount) {}
+  private record InFlightAppend(LogIndex lastIndex, long byteCount, long sendTime) {}
 
   private final Timers timers;
   private final Timing timing;
@@ -31,6 +33,8 @@ public final class Progress {
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
   private final FollowerClock clock = new FollowerClock();
+  private final ChunkWindow catchUpWindow =
+      new ChunkWindow(MAX_IN_FLIGHT_BYTE_COUNT / CHUNK_BYTE_COUNT);
   private Report report;
 
   /** The generation that the process answers with in this term; null until it has answered. */
@@ -41,6 +45,7 @@ public final class Progress {
   private LogIndex commitIndex = LogIndex.ZERO;
   private LogIndex nextIndex;
   private long inFlightByteCount;
+  private long partialChunkByteCount;
   private long requestedReadRound;
   private long confirmedReadRound;
 
@@ -189,12 +194,21 @@ public final class Progress {
         && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT;
   }
 
+  /** Returns how many bytes may be in flight when entries come from the volume. */
+  long getCatchUpWindow() {
+    return (long) catchUpWindow.getSize() * CHUNK_BYTE_COUNT;
+  }
+
+  long getInFlightByteCount() {
+    return inFlightByteCount;
+  }
+
   void recordSent(List<LogEntry> entries) {
     long byteCount = 0;
     for (LogEntry entry : entries) {
       byteCount += entry.estimateByteCount();
     }
-    inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount));
+    inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount, timers.now()));
     inFlightByteCount += byteCount;
     nextIndex = entries.getLast().index().next();
     messageDue = false;
@@ -214,15 +228,23 @@ public final class Progress {
     nextIndex = nextIndex.max(matchIndex.next());
     while (!inFlightAppends.isEmpty()
         && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
-      long byteCount = inFlightAppends.removeFirst().byteCount();
-      inFlightByteCount -= byteCount;
-      lagCredit.recordAcknowledgement(byteCount);
+      recordAcknowledgement(inFlightAppends.removeFirst());
     }
     if (matchIndex.isAtLeast(catchUpTarget)) {
       caughtUp =
           matchIndex.equals(lastIndex)
               || timers.now() - catchUpStartTime < timing.electionTimeout();
       startCatchUpRound(lastIndex);
+    }
+  }
+
+  private void recordAcknowledgement(InFlightAppend append) {
+    inFlightByteCount -= append.byteCount();
+    lagCredit.recordAcknowledgement(append.byteCount());
+    partialChunkByteCount += append.byteCount();
+    if (partialChunkByteCount >= CHUNK_BYTE_COUNT) {
+      partialChunkByteCount = 0;
+      catchUpWindow.recordChunk(CHUNK_BYTE_COUNT, timers.now() - append.sendTime());
     }
   }
 
