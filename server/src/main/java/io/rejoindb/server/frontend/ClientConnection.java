@@ -61,7 +61,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.loop = loop;
     lastProgressNanos = loop.getNanos();
-    bulkDetector = new BulkDetector(!loop.equals(context.loops().getCoreLoop()), lastProgressNanos);
+    bulkDetector =
+        new BulkDetector(
+            !loop.equals(context.loops().getCoreLoop()),
+            lastProgressNanos,
+            context.replica()::isMachineSaturated);
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     input = new InputQueue(client.memory.input());
     channel.config().setRecvByteBufAllocator(input);
@@ -325,7 +329,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (commandCount > 0) {
       loopSelector.recordCommands(commandCount);
       loop.getMetrics().addCount(FrontendCounter.COMMANDS, commandCount);
-      context.loops().recordCommands(loop, commandCount, startNanos);
+      context
+          .loops()
+          .recordCommands(loop, commandCount, startNanos, context.replica().isMachineSaturated());
     }
     return commandCount > 0;
   }

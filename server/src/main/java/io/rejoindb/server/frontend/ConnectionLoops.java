@@ -104,10 +104,14 @@ final class ConnectionLoops {
     }
   }
 
-  /** Counts commands that {@code loop} has decoded, or for a backlog on a cold JVM, their time. */
-  void recordCommands(ConnectionLoop loop, int commandCount, long startNanos) {
+  /**
+   * Counts commands that {@code loop} has decoded, or for a backlog on a cold JVM, their time. On a
+   * saturated machine that time is mostly a wait for a CPU.
+   */
+  void recordCommands(
+      ConnectionLoop loop, int commandCount, long startNanos, boolean isMachineSaturated) {
     long timeUnitCount =
-        commandCount >= MIN_BACKLOG_COMMAND_COUNT && loop.equals(coreLoop)
+        commandCount >= MIN_BACKLOG_COMMAND_COUNT && loop.equals(coreLoop) && !isMachineSaturated
             ? (loop.getNanos() - startNanos) / NANOS_PER_WORK_UNIT
             : 0;
     recordWork(loop, Math.max(commandCount, timeUnitCount), startNanos);

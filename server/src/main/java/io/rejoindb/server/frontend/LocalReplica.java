@@ -45,6 +45,11 @@ public interface LocalReplica {
     return null;
   }
 
+  /** Returns whether the process mostly waits for a CPU. */
+  default boolean isMachineSaturated() {
+    return false;
+  }
+
   /** Returns why this process may know no leader, for an error message. */
   String describeState();
 }

@@ -46,6 +46,11 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   }
 
   @Override
+  public boolean isMachineSaturated() {
+    return node.isCpuSaturated();
+  }
+
+  @Override
   public Instant getTime() {
     return node.getGroupClock().getCorrectedTime();
   }

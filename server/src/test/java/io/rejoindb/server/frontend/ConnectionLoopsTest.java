@@ -37,7 +37,7 @@ class ConnectionLoopsTest {
 
   @Test
   void connectionIsBulkUntilTenSecondsAfterItsLastLargePass() {
-    BulkDetector detector = new BulkDetector(false, 0);
+    BulkDetector detector = new BulkDetector(false, 0, () -> false);
     detector.finishPass(1 << 20, TimeUnit.SECONDS.toNanos(60));
     detector.finishPass(100, TimeUnit.SECONDS.toNanos(69));
     assertThat(detector.isBulk()).isTrue();
@@ -46,8 +46,17 @@ class ConnectionLoopsTest {
   }
 
   @Test
+  void backlogOnASaturatedMachineIsNotBulk() {
+    BulkDetector detector = new BulkDetector(false, 0, () -> true);
+    detector.finishPass(500_000, 1);
+    assertThat(detector.isBulk()).isFalse();
+    detector.finishPass(1 << 20, 2);
+    assertThat(detector.isBulk()).isTrue();
+  }
+
+  @Test
   void newConnectionWithoutALargePassIsBulkForOneSecond() {
-    BulkDetector detector = new BulkDetector(true, 0);
+    BulkDetector detector = new BulkDetector(true, 0, () -> false);
 
     detector.finishPass(100, TimeUnit.MILLISECONDS.toNanos(999));
     assertThat(detector.isBulk()).isTrue();
@@ -61,8 +70,10 @@ class ConnectionLoopsTest {
     ConnectionLoops twoLoops = new ConnectionLoops(channel.eventLoop(), 2);
     ConnectionLoop coreLoop = twoLoops.getCoreLoop();
     twoLoops.recordWork(coreLoop, 10_000, System.nanoTime());
-    LoopSelector first = new LoopSelector(twoLoops, 2, new BulkDetector(false, 0), () -> true);
-    LoopSelector second = new LoopSelector(twoLoops, 4, new BulkDetector(false, 0), () -> true);
+    LoopSelector first =
+        new LoopSelector(twoLoops, 2, new BulkDetector(false, 0, () -> false), () -> true);
+    LoopSelector second =
+        new LoopSelector(twoLoops, 4, new BulkDetector(false, 0, () -> false), () -> true);
 
     first.recordCommands(1);
     second.recordCommands(1);

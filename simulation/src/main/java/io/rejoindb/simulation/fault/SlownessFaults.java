@@ -45,11 +45,13 @@ final class SlownessFaults {
 
   void throttleCpu(ReplicaProcess process) {
     EventLoop loop = context.getGroup().environment().loop();
-    long endTime = loop.getTime() + 2 * context.drawLongDuration();
+    long duration = 2 * context.drawLongDuration();
+    long endTime = loop.getTime() + duration;
+    double cpuShare = random.nextDouble(0.05, 0.6);
+    process.setCpuWaitRatio(1 / cpuShare - 1);
+    context.scheduleUndo(duration, () -> process.setCpuWaitRatio(0));
     process.throttle(
-        random.nextDouble(0.05, 0.6),
-        random.nextBoolean(),
-        () -> context.isActive() && loop.getTime() < endTime);
+        cpuShare, random.nextBoolean(), () -> context.isActive() && loop.getTime() < endTime);
   }
 
   private void flushStore(ReplicaProcess process) {

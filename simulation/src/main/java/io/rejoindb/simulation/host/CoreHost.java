@@ -208,6 +208,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     for (Consumer<Replica> event : events) {
       event.accept(core);
     }
+    core.setCpuWaitRatio(process.getCpuWaitRatio());
     deadline = core.flush();
     reportAgreedTime();
     inPass = false;

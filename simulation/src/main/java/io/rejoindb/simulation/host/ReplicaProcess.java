@@ -41,6 +41,7 @@ public final class ReplicaProcess {
   private boolean paused;
   private boolean diskHung;
   private long syncDelay;
+  private double cpuWaitRatio;
   private boolean exited;
 
   ReplicaProcess(
@@ -174,6 +175,15 @@ public final class ReplicaProcess {
   /** Delays each write to the log or the identity by {@code delay}. The store is not affected. */
   public void setSyncDelay(long delay) {
     syncDelay = delay;
+  }
+
+  /** Sets what the process measures. It slows nothing by itself. */
+  public void setCpuWaitRatio(double ratio) {
+    cpuWaitRatio = ratio;
+  }
+
+  public double getCpuWaitRatio() {
+    return cpuWaitRatio;
   }
 
   long getSyncDelay() {

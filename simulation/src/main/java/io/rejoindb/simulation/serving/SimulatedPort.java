@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -131,6 +132,11 @@ final class SimulatedPort implements ServingPort, AgreedClock {
       onStepProposed.accept(currentOwnership.get());
     }
     submitRequest(write, () -> write.proposeExecutorEntry(payload, callback));
+  }
+
+  @Override
+  public boolean isCpuSaturated() {
+    return requireNonNull(core).getProcess().getCpuWaitRatio() > Timing.SATURATED_CPU_WAIT_RATIO;
   }
 
   @Override

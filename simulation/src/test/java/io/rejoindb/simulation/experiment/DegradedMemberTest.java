@@ -272,8 +272,7 @@ class DegradedMemberTest {
   }
 
   private void setCpuWaitRatio(String names, double ratio) {
-    HealthyGroup.splitNames(names)
-        .forEach(name -> group.getCore(name).deliver(replica -> replica.setCpuWaitRatio(ratio)));
+    HealthyGroup.splitNames(names).forEach(name -> group.getProcess(name).setCpuWaitRatio(ratio));
   }
 
   private long countElectionsFor(long duration) {
