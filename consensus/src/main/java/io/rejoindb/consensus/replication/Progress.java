@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one connected process, in one term. */
 public final class Progress {
-  private static final int CHUNK_BYTE_COUNT = 256 << 10;
-
   private static final int MAX_IN_FLIGHT_BYTE_COUNT = 8 << 20;
   private static final int MAX_IN_FLIGHT_APPEND_COUNT = 512;
 
-  private record InFlightAppend(LogIndex lastIndex, long byteCount, long sendTime) {}
+  private record InFlightAppend(LogIndex lastIndex, long byteCount) {}
 
   private final Timers timers;
   private final Timing timing;
@@ -33,8 +31,6 @@ public final class Progress {
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
   private final FollowerClock clock = new FollowerClock();
-  private final ChunkWindow catchUpWindow =
-      new ChunkWindow(MAX_IN_FLIGHT_BYTE_COUNT / CHUNK_BYTE_COUNT);
   private Report report;
 
   /** The generation that the process answers with in this term; null until it has answered. */
@@ -45,7 +41,6 @@ public final class Progress {
   private LogIndex commitIndex = LogIndex.ZERO;
   private LogIndex nextIndex;
   private long inFlightByteCount;
-  private long partialChunkByteCount;
   private long requestedReadRound;
   private long confirmedReadRound;
 
@@ -194,21 +189,12 @@ public final class Progress {
         && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT;
   }
 
-  /** Returns how many bytes may be in flight when entries come from the volume. */
-  long getCatchUpWindow() {
-    return (long) catchUpWindow.getSize() * CHUNK_BYTE_COUNT;
-  }
-
-  long getInFlightByteCount() {
-    return inFlightByteCount;
-  }
-
   void recordSent(List<LogEntry> entries) {
     long byteCount = 0;
     for (LogEntry entry : entries) {
       byteCount += entry.estimateByteCount();
     }
-    inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount, timers.now()));
+    inFlightAppends.addLast(new InFlightAppend(entries.getLast().index(), byteCount));
     inFlightByteCount += byteCount;
     nextIndex = entries.getLast().index().next();
     messageDue = false;
@@ -228,23 +214,15 @@ public final class Progress {
     nextIndex = nextIndex.max(matchIndex.next());
     while (!inFlightAppends.isEmpty()
         && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
-      recordAcknowledgement(inFlightAppends.removeFirst());
+      long byteCount = inFlightAppends.removeFirst().byteCount();
+      inFlightByteCount -= byteCount;
+      lagCredit.recordAcknowledgement(byteCount);
     }
     if (matchIndex.isAtLeast(catchUpTarget)) {
       caughtUp =
           matchIndex.equals(lastIndex)
               || timers.now() - catchUpStartTime < timing.electionTimeout();
       startCatchUpRound(lastIndex);
-    }
-  }
-
-  private void recordAcknowledgement(InFlightAppend append) {
-    inFlightByteCount -= append.byteCount();
-    lagCredit.recordAcknowledgement(append.byteCount());
-    partialChunkByteCount += append.byteCount();
-    if (partialChunkByteCount >= CHUNK_BYTE_COUNT) {
-      partialChunkByteCount = 0;
-      catchUpWindow.recordChunk(CHUNK_BYTE_COUNT, timers.now() - append.sendTime());
     }
   }
 

@@ -190,32 +190,15 @@ public final class Replicator {
     while (progress.canSendEntries() && log.getLastIndex().isAtLeast(progress.getNextIndex())) {
       List<LogEntry> entries =
           log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), maxAppendByteCount);
-      if (!entries.isEmpty()) {
-        sendAppend(progress, entries);
-      } else if (computeReadByteCount(progress) > 0) {
+      if (entries.isEmpty()) {
         readEntriesFor(progress);
       } else {
-        break;
+        sendAppend(progress, entries);
       }
     }
     if (progress.takeMessageDue()) {
       sendAppend(progress, List.of());
     }
-  }
-
-  /**
-   * A catch-up yields only to a light load: its window grows with what the others have in flight.
-   */
-  private int computeReadByteCount(Progress progress) {
-    long loadByteCount =
-        followers.getAll().stream()
-            .filter(other -> other.isCaughtUp() && !other.equals(progress))
-            .mapToLong(Progress::getInFlightByteCount)
-            .sum();
-    return Math.clamp(
-        progress.getCatchUpWindow() + loadByteCount - progress.getInFlightByteCount(),
-        0,
-        MAX_READ_BYTE_COUNT);
   }
 
   private void readEntriesFor(Progress progress) {
@@ -224,7 +207,7 @@ public final class Replicator {
     log.readEntries(
         firstIndex,
         log.getLastIndex(),
-        computeReadByteCount(progress),
+        MAX_READ_BYTE_COUNT,
         entries -> {
           progress.setReading(false);
           boolean stillDue =

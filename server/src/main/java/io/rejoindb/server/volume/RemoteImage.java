@@ -2,7 +2,6 @@ package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.replication.ChunkWindow;
 import io.rejoindb.storage.image.Chunk;
 import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.image.ImageManifest;
@@ -26,7 +25,7 @@ public final class RemoteImage implements ImageSource {
   private record PendingChunk(ChunkRequest request, long requestNanos) {}
 
   private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
-  private final ChunkWindow window = new ChunkWindow(MAX_PREFETCH_LIMIT);
+  private final ChunkWindow window = new ChunkWindow();
   private final FrameConnection connection;
   private final ImageManifest manifest;
   private boolean verificationRequested;

@@ -5,7 +5,6 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.FollowerStatus;
@@ -16,9 +15,7 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A group of five and a witness, led by A. Sizes and rates are 1/1024 of the defaults. */
@@ -120,36 +117,6 @@ class FollowerLagTest {
       loop.runFor(SECOND / 6);
     }
     assertThat(getMaxLagEntryCount()).isGreaterThan(MAX_LAG_ENTRY_COUNT);
-  }
-
-  @Test
-  void replaysTheLogAtTheLinksRateWithoutALongQueue() {
-    int bytesPerSecond = 10 << 20;
-    healthy.script().cutPower("E");
-    for (int i = 0; i < 900; i++) {
-      submitWrite();
-    }
-    loop.runFor(SECOND);
-    healthy.script().restart("E");
-    limitBandwidth("E", bytesPerSecond);
-    List<Long> sendTimes = new ArrayList<>();
-    cluster
-        .getNetwork()
-        .addDropFilter((_, receiver, message) -> {
-          if (message instanceof Message.Append append
-              && append.entries().size() > 2
-              && receiver.name().value().equals("E")) {
-            sendTimes.add(loop.getTime());
-          }
-          return false;
-        });
-
-    loop.runFor(5 * SECOND);
-
-    // The window holds 512 KiB, and the rest takes about 40 ms on the link.
-    assertThat(sendTimes.getLast() - sendTimes.getFirst())
-        .isBetween(25 * MILLISECOND, 60 * MILLISECOND);
-    assertThat(getMaxLagEntryCount()).isZero();
   }
 
   private void pauseUnderLoad(String name) {

@@ -1,4 +1,4 @@
-package io.rejoindb.consensus.replication;
+package io.rejoindb.server.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +12,7 @@ class ChunkWindowTest {
   @CsvSource({"10, 2, 2, 3", "55, 2, 2, 3", "400, 2, 8, 8", "55, 80, 8, 8"})
   void fillsThePathWithoutQueueing(
       long megabytesPerSecond, long roundTripMillis, int minSize, int maxSize) {
-    ChunkWindow window = new ChunkWindow(8);
+    ChunkWindow window = new ChunkWindow();
     long chunkNanos = CHUNK_BYTES * 1_000L / megabytesPerSecond;
     long idleLatencyNanos = roundTripMillis * 1_000_000 + chunkNanos;
 
