@@ -42,22 +42,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class SampleVolumesTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 1, 3, 1);
-  private static final Path RELEASE_ARCHIVE =
-      Cli.ROOT.resolve("acceptance/src/test/volumes/release-0.1.0.zip");
+  private static final Path ARCHIVE_DIRECTORY = Cli.ROOT.resolve("acceptance/src/test/volumes");
+  private static final String RELEASE_ARCHIVE_NAME = "release-0.1.0.zip";
   private static final List<String> TAGS = List.of("flushed", "logged");
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 4})
   void checkedInVolumesOpenWhole(int formatVersion) throws Exception {
-    String path = "acceptance/src/test/volumes/cluster-format-" + formatVersion + ".zip";
-    assertOpensWhole(Cli.ROOT.resolve(path), formatVersion >= 2);
+    assertOpensWhole(
+        ARCHIVE_DIRECTORY.resolve("cluster-format-" + formatVersion + ".zip"), formatVersion >= 2);
   }
 
   @Test
   void volumesOfTheFirstReleaseOpenWholeAndMigrate() throws Exception {
-    LocalCluster cluster = assertOpensWhole(RELEASE_ARCHIVE, true);
+    LocalCluster cluster = assertOpensWhole(ARCHIVE_DIRECTORY.resolve(RELEASE_ARCHIVE_NAME), true);
     boolean isMigrated = false;
     for (int restartCount = 0; !isMigrated; restartCount++) {
       assertThat(restartCount).as("restarts during the migration").isLessThan(10);
@@ -80,10 +80,11 @@ class SampleVolumesTest {
     }
   }
 
-  @Test
-  void backupOfTheFirstReleaseRestoresWhole() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {RELEASE_ARCHIVE_NAME, "cluster-format-4.zip"})
+  void checkedInBackupRestoresWhole(String archiveName) throws Exception {
     Path backups = clusters.createDirectory().resolve("backups");
-    try (FileSystem archive = FileSystems.newFileSystem(RELEASE_ARCHIVE)) {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(archiveName))) {
       Directories.copyTree(archive.getPath("backups"), backups);
     }
     Path directory = backups.resolveSibling("restored");
@@ -131,7 +132,14 @@ class SampleVolumesTest {
         Directories.copyTree(cluster.getVolumes().getVolume(name), archive.getPath(name.value()));
       }
     }
-    assertOpensWhole(archiveFile, true);
+    Path configFile = assertOpensWhole(archiveFile, true).getConfig().getFile();
+
+    // An earlier backup would have flushed the records that must be only in the log.
+    Path backups = clusters.createDirectory().resolve("backups");
+    Cli.assertSucceeds("backup", "--config", configFile, "--directory", backups);
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
+      Directories.copyTree(backups, archive.getPath("backups"));
+    }
   }
 
   private LocalCluster assertOpensWhole(Path archiveFile, boolean hasChunkedRecords)
