@@ -70,3 +70,6 @@ The machine was too busy to settle it, but a cost of 4 to 13% is possible. A pro
 800 connections each pipelined three `RJ.CHANGES` before entries of 14 MB, read nothing and closed. A leader with 512 MiB ran out of heap at the next large write.
 A closed connection released its reply's reservation, but its encoder still referenced the partly sent reply, and its next request, which waited for the disk,
 kept the connection reachable. The first guess, a backlog of entries in front of the feed's workers, did not match the sizes in the heap. The encoder now drops the reply.
+
+That backlog was unreserved too. One later run had 190 MiB of live heap for four seconds, which two further runs did not repeat, so its cause is not shown.
+Entries are now reserved before they wait for a worker.

@@ -117,10 +117,15 @@ public final class ReplyResources {
 
   /** Like {@link #holdBytes}, for a reply that the client has no way to make smaller. */
   public void holdBytesWithoutLimit(long bytes) {
+    reserveBytes(bytes);
+    heldBytes += bytes;
+  }
+
+  /** Reserves room for {@code bytes} more, or throws a {@link MemoryShortageException}. */
+  public void reserveBytes(long bytes) {
     if (!tryReserve(bytes)) {
       throw new MemoryShortageException(computeReservation(heldBytes + bytes));
     }
-    heldBytes += bytes;
   }
 
   private boolean tryResize(long bytes) {

@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.records.feed.BatchBuilder;
@@ -124,7 +125,22 @@ final class FeedRead {
         .queryEntries(
             context.session(),
             batch.createQuery(waitNanos),
-            result -> runStep(() -> handleResult(batch, result)));
+            result -> runStep(reserveResult(batch, result)));
+  }
+
+  /** Returns the next step. Entries wait for a worker only within the reply's reservation. */
+  private Runnable reserveResult(BatchBuilder batch, EntryQueryResult result) {
+    try {
+      if (result instanceof EntryQueryResult.Entries entries) {
+        memory.reserveBytes(
+            entries.entries().stream().mapToLong(LogEntry::estimateByteCount).sum());
+      }
+      return () -> handleResult(batch, result);
+    } catch (MemoryShortageException shortage) {
+      return () -> {
+        throw shortage;
+      };
+    }
   }
 
   private void handleResult(BatchBuilder batch, EntryQueryResult result) {
