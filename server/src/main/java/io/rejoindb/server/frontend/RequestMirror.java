@@ -55,7 +55,12 @@ public final class RequestMirror {
       hasSeenRequest = true;
     }
     Target current = target;
-    if (current == null || !current.channel.isWritable()) {
+    if (current == null) {
+      return false;
+    }
+    if (!current.channel.isWritable()) {
+      // The cause may be unflushed requests instead of the standby.
+      flushIfDue(current.channel, nowNanos);
       return false;
     }
     List<byte[][]> commands = current.sampler.sampleRequest(request, nowNanos);
@@ -65,10 +70,14 @@ public final class RequestMirror {
     ByteBuf bytes = current.channel.alloc().ioBuffer((int) request.getSizeBytes());
     commands.forEach(arguments -> RespEncoder.writeRequest(bytes, arguments));
     current.channel.write(bytes);
-    if (nowNanos - nextFlushNanos >= 0 || !current.channel.isWritable()) {
-      nextFlushNanos = nowNanos + FLUSH_INTERVAL_NANOS;
-      current.channel.flush();
-    }
+    flushIfDue(current.channel, nowNanos);
     return true;
+  }
+
+  private void flushIfDue(Channel channel, long nowNanos) {
+    if (nowNanos - nextFlushNanos >= 0) {
+      nextFlushNanos = nowNanos + FLUSH_INTERVAL_NANOS;
+      channel.flush();
+    }
   }
 }
