@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,16 +24,22 @@ class MemorySettingTest {
           0::/                   | memory.max                     | 2147483648          | 2048 512
           0::/a/b                | a/b/memory.max                 | 34359738368         | 32768 3072
           0::/a/b                | a/b/memory.max                 | max                 | 4096 1024
-          0::/a/b                | a/memory.max                   | 2147483648          | 4096 1024
+          0::/a/b                | a/memory.max                   | 2147483648          | 2048 512
+          0::/a/b                | a/memory.max                   | 34359738368         | 4096 1024
+          0::/init.scope         | memory.max                     | 1073741824          | 1024 256
+          4:memory:/a/b;0::/     | memory/a/memory.limit_in_bytes | 1073741824          | 1024 256
           0::/                   | memory.max                     | 268435456           | 512 256
           4:memory:/a;0::/       | memory/a/memory.limit_in_bytes | 1073741824          | 1024 256
           4:memory:/host/id;0::/ | memory/memory.limit_in_bytes   | 1073741824          | 1024 256
           4:memory:/             | memory/memory.limit_in_bytes   | 9223372036854771712 | 4096 1024
           """)
-  void derivesTheDefaultFromTheLimitOfItsOwnCgroup(
+  void derivesTheDefaultFromTheLimitsOfItsCgroups(
       String cgroups, String limitFile, String limit, String expectedMemoryAndHeapMib)
       throws IOException {
     writeFile("proc/self/cgroup", cgroups.replace(';', '\n'));
+    for (String cgroup : List.of("a/b", "memory/a/b", "init.scope")) {
+      Files.createDirectories(root.resolve("sys/fs/cgroup/" + cgroup));
+    }
     writeFile("sys/fs/cgroup/" + limitFile, limit);
 
     assertThat(startScript("").inputReader().readLine()).isEqualTo(expectedMemoryAndHeapMib);
@@ -39,11 +47,22 @@ class MemorySettingTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"8GiB", "8192MiB", " 8 gib\r"})
-  void settingOverridesTheLimit(String setting) throws IOException {
+  void settingOverridesAHigherLimit(String setting) throws IOException {
+    writeFile("proc/self/cgroup", "0::/");
+    writeFile("sys/fs/cgroup/memory.max", "34359738368");
+
+    assertThat(startScript(setting).inputReader().readLine()).isEqualTo("8192 2048");
+  }
+
+  @Test
+  void limitCapsTheSetting() throws IOException {
     writeFile("proc/self/cgroup", "0::/");
     writeFile("sys/fs/cgroup/memory.max", "1073741824");
 
-    assertThat(startScript(setting).inputReader().readLine()).isEqualTo("8192 2048");
+    Process process = startScript("8GiB");
+
+    assertThat(process.inputReader().readLine()).isEqualTo("1024 256");
+    assertThat(process.errorReader().readLine()).contains("8192MiB", "1024MiB");
   }
 
   @ParameterizedTest
