@@ -183,6 +183,7 @@ public final class BatchBuilder {
     CommittedTransaction header =
         new CommittedTransaction(data.index().value(), entry.timeMillis(), false, List.of());
     if (!change.acquired().isEmpty()) {
+      change.checkNoAdoption();
       slots = slots.union(OwnershipChange.collectSlots(change.acquired()));
       page = null;
       addTransaction(header.withChanges(change.listAcquires()));

@@ -6,6 +6,7 @@ import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.feed.Change;
 import java.util.ArrayList;
@@ -36,6 +37,15 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
 
   static SlotSet collectSlots(List<SlotAssignment> assignments) {
     return new SlotSet(assignments.stream().map(SlotAssignment::slots).toList());
+  }
+
+  /** A consumer would wait forever for the release of an adopted range. */
+  void checkNoAdoption() {
+    SlotSet adopted = collectSlots(acquired.stream().filter(SlotAssignment::isAdopted).toList());
+    if (!adopted.isEmpty()) {
+      throw new CommandException(
+          "CURSORINVALID the cursor is from before claim-slots assigned slots " + adopted);
+    }
   }
 
   List<Change> listAcquires() {

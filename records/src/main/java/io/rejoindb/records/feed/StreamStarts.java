@@ -1,6 +1,7 @@
 package io.rejoindb.records.feed;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
@@ -10,6 +11,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.ReadTime;
@@ -100,8 +102,15 @@ public final class StreamStarts {
   /** Returns an empty batch at the start of the stream that {@code handoff} leads to. */
   public static ChangeBatch resolveHandoff(
       FeedCursor.Handoff handoff, HistoryId historyId, RowReader snapshot) {
-    if (OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges()).getEpoch(handoff.slot())
-        < handoff.epoch()) {
+    SlotOwnership ownership = OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges());
+    if (ownership.getEpoch(handoff.slot()) < handoff.epoch()) {
+      // The import committed before the release that issued the cursor.
+      SlotMove move = ownership.findImport(handoff.slot());
+      if (move == null || move.epoch() != handoff.epoch()) {
+        throw new CommandException(
+            "CURSORINVALID group %s has lost its import of slot %d in a forced recovery or restore"
+                .formatted(handoff.group(), handoff.slot()));
+      }
       return new ChangeBatch(
           FeedCursorCodec.formatCursor(handoff),
           handoff.group().value(),

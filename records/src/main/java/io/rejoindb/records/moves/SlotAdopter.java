@@ -1,5 +1,6 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Makes a group the owner of orphaned slots, with any complete rows of them that it still hides.
  */
 final class SlotAdopter {
-  /** Adopted slots get an epoch above those that a lost group may have spread as hints. */
-  private static final long EPOCH_INCREMENT = 1L << 32;
-
   private final MoveContext context;
   private final SlotSet slots;
 
@@ -105,7 +103,8 @@ final class SlotAdopter {
       }
     }
     long epoch =
-        Math.max(0, OwnershipConfirmer.findHighestEpoch(own, reports, slots)) + EPOCH_INCREMENT;
+        SlotAssignment.computeAdoptionEpoch(
+            OwnershipConfirmer.findHighestEpoch(own, reports, slots));
     SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
     SlotRows.startVersionRange(keyspace, context.port.drawMoveId());

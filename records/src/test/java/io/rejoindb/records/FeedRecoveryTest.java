@@ -1,0 +1,109 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.ChangeBatch;
+import io.rejoindb.resp.feed.ChangeBatchCodec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A consumer has read a release, and the target, which has no slots, has not acquired them yet. */
+class FeedRecoveryTest {
+  private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+
+  private final SteppedCluster cluster =
+      new SteppedCluster(2, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  private final Group source = cluster.groups.get(0);
+  private final Group target = cluster.groups.get(1);
+  private final int emptyEntryCount = target.replica.log.size();
+  private final int importEntryCount;
+  private final String sourceCursor;
+  private final String handoffCursor;
+
+  FeedRecoveryTest() {
+    source.call("SET {t} value");
+    String startCursor = readBatch(source, "NOW").cursor();
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    importEntryCount = target.replica.log.size();
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    ChangeBatch batch = readBatch(source, startCursor);
+    sourceCursor = batch.cursor();
+    handoffCursor = ((Change.Release) getFirstChange(batch)).targetCursor();
+  }
+
+  @Test
+  void handoffIsInvalidOnceTheTargetHasLostItsImport() {
+    assertThat(readBatch(target, handoffCursor).state()).isEqualTo(ChangeBatch.State.PENDING);
+
+    recoverTarget(emptyEntryCount);
+
+    assertCursorIsInvalid(target, handoffCursor);
+  }
+
+  @Test
+  void handoffSurvivesARecoveryAfterWhichTheCopyIsRepeated() {
+    recoverTarget(importEntryCount);
+    assertThat(readBatch(target, handoffCursor).state()).isEqualTo(ChangeBatch.State.PENDING);
+
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+
+    assertThat(getFirstChange(readBatch(target, readBatch(target, handoffCursor).cursor())))
+        .isEqualTo(new Change.Acquire(SLOTS.toBits(), 1));
+  }
+
+  @Test
+  void streamIsInvalidAtAnAdoptionAndANewOneStartsAfterIt() {
+    recoverTarget(emptyEntryCount);
+    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
+
+    assertCursorIsInvalid(source, sourceCursor);
+
+    String newCursor = readBatch(source, "NOW").cursor();
+    cluster.isHeld = _ -> false;
+    source.moveSlots(SLOTS, target);
+    Change.Release release = (Change.Release) getFirstChange(readBatch(source, newCursor));
+    assertThat(
+            getFirstChange(readBatch(target, readBatch(target, release.targetCursor()).cursor())))
+        .isEqualTo(new Change.Acquire(SLOTS.toBits(), release.epoch()));
+  }
+
+  private void recoverTarget(int entryCount) {
+    target.forceRecover(entryCount);
+    assertThat(target.call("DBSIZE")).isEqualTo("0");
+  }
+
+  private static Change getFirstChange(ChangeBatch batch) {
+    return batch.transactions().getFirst().changes().getFirst();
+  }
+
+  private void assertCursorIsInvalid(Group group, String cursor) {
+    assertThat(TestConnection.format(callFeed(group, cursor))).contains("CURSORINVALID");
+  }
+
+  private ChangeBatch readBatch(Group group, String cursor) {
+    return ChangeBatchCodec.decodeBatch(callFeed(group, cursor));
+  }
+
+  private Reply callFeed(Group group, String cursor) {
+    byte[][] words = TestConnection.splitWords("RJ.CHANGES key " + cursor);
+    Request request =
+        Request.ofFeed(
+            FeedCommand.parseRequest(words, group.id), words, HashSlots.computeSlot(words[1]));
+    SteppedConnection connection =
+        new SteppedConnection(group.replica, new MemoryBudget(1 << 26))
+            .sendRequests(List.of(request));
+    cluster.runUntil(() -> !connection.getReplies().isEmpty());
+    return connection.calls.getFirst().findReply();
+  }
+}
