@@ -8,6 +8,7 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.client.Commands;
@@ -70,6 +71,12 @@ class SlotMoveFaultsTest {
     }
     cluster.start(members);
     cluster.waitUntil(source, status -> status.advice().contains("force-recover"));
+    Observation emptyMember =
+        cluster.getAdmin().observeGroup(source).getObservation(members.getLast());
+    AdminAction uncheckedRecovery =
+        Json.parse("{\"accept_data_loss\":true}", AdminAction.ForceRecover.class);
+    assertThat(cluster.getAdmin().send(emptyMember, source, uncheckedRecovery).detail())
+        .contains("is older than format 4");
     Cli.assertSucceeds(
         "force-recover", "--config", configFile, "--group", source, "--accept-data-loss");
 

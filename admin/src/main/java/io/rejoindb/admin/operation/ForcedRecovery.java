@@ -72,7 +72,11 @@ public final class ForcedRecovery {
       GroupView.Responder source = findBestLog(view);
       SlotClaims.checkRecoverySource(client, group, source.observation());
       RequestResult result =
-          client.send(source.observation(), group, new AdminAction.ForceRecover(true));
+          client.send(
+              source.observation(),
+              group,
+              new AdminAction.ForceRecover(
+                  /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true));
       if (result.accepted()) {
         client.waitUntil(List.of(group), GroupStatus::hasLeader, poller);
         return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."

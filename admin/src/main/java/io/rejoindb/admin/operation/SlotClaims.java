@@ -12,6 +12,7 @@ import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -90,7 +91,7 @@ public final class SlotClaims {
             .flatMap(view -> view.observations().stream())
             .flatMap(observation ->
                 Optional.ofNullable(observation.status()).map(ProcessStatus::slots).stream())
-            .anyMatch(report -> report.ownership().getHighestEpoch(initialSlots) > 0);
+            .anyMatch(report -> mayHaveReceivedSlots(report.ownership(), initialSlots));
     if (hasMoved) {
       throw new AdminException(
           "the best log of group %s, that of %s, is older than format %s, and slots of the group have moved since; restore a backup, or give its slots to another group with claim-slots"
@@ -111,6 +112,12 @@ public final class SlotClaims {
           "the best log of group %s is older than format %s, so only the other groups know whether its slots have moved; first start a majority of the replicas of group %s, on empty volumes if theirs are lost"
               .formatted(group, GroupFormat.SLOT_TAGS, StatusText.formatNames(silentGroups)));
     }
+  }
+
+  /** A complete import counts, because its release may be among the lost entries. */
+  private static boolean mayHaveReceivedSlots(SlotOwnership ownership, SlotSet slots) {
+    return ownership.getHighestEpoch(slots) > 0
+        || ownership.listMoves(slots).stream().anyMatch(move -> move.step() == SlotMove.Step.READY);
   }
 
   /** Sends {@code claim} to the leader of {@code group}, unless a lost group might yet serve. */

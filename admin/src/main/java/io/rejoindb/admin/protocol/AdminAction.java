@@ -105,8 +105,13 @@ public sealed interface AdminAction {
     }
   }
 
-  /** See {@link Replica#forceRecover}. */
-  record ForceRecover(boolean acceptDataLoss) implements AdminAction {
+  /**
+   * See {@link Replica#forceRecover}.
+   *
+   * @param hasCheckedSlots whether the sender has ruled out a move that the log's format cannot
+   *     detect. Release 0.1.0 omits it.
+   */
+  record ForceRecover(boolean acceptDataLoss, boolean hasCheckedSlots) implements AdminAction {
     @Override
     public RequestResult applyTo(Replica replica) {
       return acceptDataLoss

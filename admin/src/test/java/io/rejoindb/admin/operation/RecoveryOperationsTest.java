@@ -9,10 +9,12 @@ import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,14 +135,20 @@ class RecoveryOperationsTest {
   void forcesNoRecoveryFromAnEarlierFormatAfterAMove(@TempDir Path otherDirectory)
       throws IOException {
     FakeCluster twoGroups = new FakeCluster(otherDirectory, new ClusterLayout("orders", 2, 5, 1));
-    SlotOwnership ownership =
-        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ofRange(0, 9), 1, null);
-    twoGroups.getProcess("orders-1-0").slots =
-        new SlotsReport(new GroupId(1), false, ownership, List.of());
+    SlotOwnership empty = SlotOwnership.createInitial(List.of());
+    SlotSet slots = SlotSet.ofRange(0, 9);
+    UUID id = new UUID(0, 1);
+    SlotMove completeImport =
+        new SlotMove(id, slots, GROUP, new HistoryId(id), 1, SlotMove.Step.READY, 1);
     Observation source = twoGroups.client.observeGroup(GROUP).observations().getFirst();
 
-    assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
-        .hasMessageContaining("slots of the group have moved");
+    for (SlotOwnership ownership :
+        List.of(empty.withMove(completeImport), empty.assignSlots(slots, 1, null))) {
+      twoGroups.getProcess("orders-1-0").slots =
+          new SlotsReport(new GroupId(1), false, ownership, List.of());
+      assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
+          .hasMessageContaining("slots of the group have moved");
+    }
 
     List.of("orders-1-0", "orders-1-1", "orders-1-2").forEach(twoGroups::stopProcess);
     assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))

@@ -8,9 +8,12 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.RecordService;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
@@ -128,6 +131,15 @@ final class HttpRouter {
             "the " + requiredRole.getUserName() + " password is required");
   }
 
+  /** Returns whether a history from this replica's log would not confirm its slots. */
+  private boolean mayServeMovedSlots() {
+    RecordService records = node.findRecordService();
+    GroupState state = records == null ? null : records.findGroupState();
+    return state != null
+        && !state.format().isAtLeast(GroupFormat.SLOT_TAGS)
+        && node.getConfig().getLayout().getGroups().size() > 1;
+  }
+
   private HttpResult runAction(String actionName, HttpCall call) {
     Class<? extends AdminAction> actionType = AdminAction.TYPES_BY_NAME.get(actionName);
     if (actionType == null) {
@@ -138,7 +150,14 @@ final class HttpRouter {
     AdminAction action = Json.parse(call.body(), actionType);
     String outcome = "outcome unknown";
     try {
-      RequestResult result = inspector.callCore(group, action::applyTo);
+      RequestResult result =
+          action instanceof AdminAction.ForceRecover recovery
+                  && !recovery.hasCheckedSlots()
+                  && mayServeMovedSlots()
+              ? RequestResult.reject(
+                  "the log of %s is older than format %s, and its slots may have moved; run force-recover of this release, which asks the other groups"
+                      .formatted(node.getName(), GroupFormat.SLOT_TAGS))
+              : inspector.callCore(group, action::applyTo);
       if (result.accepted() && action instanceof AdminAction.UpdateGroup update) {
         requireNonNull(node.findRecordService())
             .requestGroupUpdate(update.format(), update.tokenWindowMillis());

@@ -67,7 +67,7 @@ public final class EntryLoss {
     loop.schedule(FORCE_INTERVAL / 2, () -> forceRecovery(survivor));
   }
 
-  /** Another member may have a log from before format 4, which the command line refuses. */
+  /** Another member may have a log from before format 4, which force-recover refuses. */
   private void forceRecovery(Member survivor) {
     isUnderWay = !isStopped && group.cluster().listServingCores().isEmpty();
     if (isUnderWay) {
