@@ -57,7 +57,18 @@ Seeds of 200 that failed with each:
 
 The last one took 130 s to expose in the test, and is left to `SlotMoveTest`.
 
-## Not checked
+## A second reading of those checks
 
-From reading the client: if a group without slots loses a whole import in a forced recovery, a feed that has seen the release stays `pending`
-without an error. The seeds that lose entries have no feed.
+- Uniqueness alone was weaker than the promise: one forced history turned the order check off for every slot of the run. Each version now
+  links to its slot's preceding write, through moves and histories, and must exceed it. That replaces the ordinals.
+- The older token result is allowed only after the newer use's window, when nothing is promised.
+- `EXECABORT` follows a `MOVED` inside `MULTI`, and a redirection stops only the writes to its slot. Runs with one group have no such exception.
+- The command line of 0.1.0, or a plain HTTP request, could force a log from before format 4. A replica now refuses that unless the sender
+  states that it has asked the other groups, and a complete import there counts as a move. Confirming in the server was rejected: those formats
+  cannot store the state, and groups on 0.1.0 cannot answer. Confirming at `finalize-upgrade` would come after the damage. Gossip's hints can be stale either way.
+
+## The feed after a forced recovery
+
+The seeds that lose entries have no feed, so `FeedRecoveryTest` covers two silent stalls. A handoff stayed `pending` if the target had lost its import; an import
+commits before its release, so its absence proves the loss. A consumer also waited for the release of adopted slots, which does not exist; an adoption's epoch is now a
+multiple of 2^32, by which a stream recognizes it. Both get `CURSORINVALID`.

@@ -7,7 +7,7 @@ import java.time.Duration;
 public final class ClusterHistory {
   final ClusterLayout layout;
   final SlotsHaveOneOwner owners = new SlotsHaveOneOwner();
-  final VersionsNeverRepeat versions = new VersionsNeverRepeat(owners);
+  final VersionsNeverRepeat versions = new VersionsNeverRepeat();
   final StepEvaluator evaluator;
 
   public ClusterHistory(ClusterLayout layout, Duration tokenWindow) {

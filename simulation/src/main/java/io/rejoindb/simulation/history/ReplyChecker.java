@@ -85,7 +85,7 @@ final class ReplyChecker {
         boolean isMatch =
             execution.getExpectedReply().matches(requireNonNull(operation.reply), bindings);
         if (isMatch) {
-          bindVariables(path, operation, bindings);
+          bindVariables(operation, bindings);
         }
         return isMatch;
       }
@@ -113,7 +113,7 @@ final class ReplyChecker {
       }
     }
     if (possibleBindings.size() == 1 && paths.size() == 1) {
-      bindVariables(path, read, possibleBindings.iterator().next());
+      bindVariables(read, possibleBindings.iterator().next());
     }
     return !possibleBindings.isEmpty();
   }
@@ -134,14 +134,13 @@ final class ReplyChecker {
     return expected == null || !expected.matches(requireNonNull(read.reply), new HashMap<>());
   }
 
-  private void bindVariables(
-      CommittedPath path, Operation operation, Map<Variable, Long> bindings) {
+  private void bindVariables(Operation operation, Map<Variable, Long> bindings) {
     operation.hasBoundVariables = true;
     bindings.forEach((variable, value) -> {
       variable.bindValue(value);
       Variable.VersionOrigin origin = variable.findOrigin();
       if (origin != null) {
-        versions.addVersion(path, origin, value, operation);
+        versions.addVersion(origin, value, operation);
       }
     });
   }

@@ -1,49 +1,35 @@
 package io.rejoindb.simulation.history;
 
 import io.rejoindb.simulation.kernel.Violation;
-import io.rejoindb.simulation.model.Variable;
+import io.rejoindb.simulation.model.Variable.VersionOrigin;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
 
 /**
  * The versions that clients see in a slot are distinct, and grow along every history and across
  * moves.
  */
 final class VersionsNeverRepeat {
-  private record Observation(long ordinal, CommittedPath path) {}
+  private final Map<String, Set<Long>> versionsByPartition = new HashMap<>();
+  private final Map<VersionOrigin, Long> observedVersions = new HashMap<>();
 
-  private final Map<String, NavigableMap<Long, Observation>> observationsByPartition =
-      new HashMap<>();
-
-  private final SlotsHaveOneOwner owners;
-
-  VersionsNeverRepeat(SlotsHaveOneOwner owners) {
-    this.owners = owners;
-  }
+  /** For a write whose version no reply has shown, the least observed version of a later one. */
+  private final Map<VersionOrigin, Long> upperBounds = new HashMap<>();
 
   /** Records the first reply that shows the version with {@code origin}. */
-  void addVersion(
-      CommittedPath path, Variable.VersionOrigin origin, long version, Operation operation) {
-    var observations =
-        observationsByPartition.computeIfAbsent(origin.partition(), _ -> new TreeMap<>());
-    var lower = observations.lowerEntry(version);
-    var higher = observations.higherEntry(version);
-    if (observations.put(version, new Observation(origin.ordinal(), path)) != null
-        || (lower != null
-            && isComparable(lower.getValue(), path)
-            && lower.getValue().ordinal > origin.ordinal())
-        || (higher != null
-            && isComparable(higher.getValue(), path)
-            && higher.getValue().ordinal < origin.ordinal())) {
+  void addVersion(VersionOrigin origin, long version, Operation operation) {
+    observedVersions.put(origin, version);
+    VersionOrigin earlier = origin.previous;
+    for (; earlier != null && !observedVersions.containsKey(earlier); earlier = earlier.previous) {
+      upperBounds.merge(earlier, version, Math::min);
+    }
+    if (!versionsByPartition.computeIfAbsent(origin.partition, _ -> new HashSet<>()).add(version)
+        || version <= observedVersions.getOrDefault(earlier, 0L)
+        || version >= upperBounds.getOrDefault(origin, Long.MAX_VALUE)) {
       throw Violation.createFor(
           this, operation + " shows version " + version + ", which is repeated or out of order");
     }
-  }
-
-  /** Ordinals go back in a forced history, from which a move carries them into other paths. */
-  private boolean isComparable(Observation other, CommittedPath path) {
-    return path.hasOtherGroups ? !owners.hasForcedHistory() : other.path.equals(path);
   }
 }

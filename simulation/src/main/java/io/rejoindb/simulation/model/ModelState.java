@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The records and tokens at one point of a history. Immutable. */
 public final class ModelState {
-  public static final ModelState EMPTY = new ModelState(new TreeMap<>(), Map.of(), 0, Map.of());
+  public static final ModelState EMPTY =
+      new ModelState(new TreeMap<>(), Map.of(), Map.of(), Map.of());
 
   /**
    * Their slots are in the same order as their names, which is therefore the order of {@code KEYS}.
@@ -34,17 +35,17 @@ public final class ModelState {
   /** Includes deleted keys, so that {@code WATCH} notices a key that came and went. */
   private final Map<String, Variable> lastVersions;
 
-  private final long versionCount;
+  private final Map<String, Variable.VersionOrigin> lastOriginsByPartition;
   private final Map<String, TokenUse> lastTokenUsesByPartition;
 
   private ModelState(
       NavigableMap<String, ModelRecord> records,
       Map<String, Variable> lastVersions,
-      long versionCount,
+      Map<String, Variable.VersionOrigin> lastOriginsByPartition,
       Map<String, TokenUse> lastTokenUsesByPartition) {
     this.records = records;
     this.lastVersions = lastVersions;
-    this.versionCount = versionCount;
+    this.lastOriginsByPartition = lastOriginsByPartition;
     this.lastTokenUsesByPartition = lastTokenUsesByPartition;
   }
 
@@ -90,7 +91,7 @@ public final class ModelState {
     return new ModelState(
         replaceEntries(records, partition, source.records),
         replaceEntries(lastVersions, partition, source.lastVersions),
-        Math.max(versionCount, source.versionCount),
+        replaceEntries(lastOriginsByPartition, partition, source.lastOriginsByPartition),
         replaceEntries(lastTokenUsesByPartition, partition, source.lastTokenUsesByPartition));
   }
 
@@ -121,13 +122,14 @@ public final class ModelState {
       @Nullable String string,
       Map<String, String> fields,
       @Nullable Variable expiryTime) {
+    Map<String, Variable.VersionOrigin> newOrigins = new HashMap<>(lastOriginsByPartition);
     Variable version =
-        Variable.createVersion(new Variable.VersionOrigin(getPartition(key), versionCount));
+        Variable.createVersion(newOrigins.compute(getPartition(key), Variable.VersionOrigin::new));
     NavigableMap<String, ModelRecord> newRecords = new TreeMap<>(records);
     newRecords.put(key, new ModelRecord(string, fields, version, expiryTime));
     Map<String, Variable> newVersions = new HashMap<>(lastVersions);
     newVersions.put(key, version);
-    return new ModelState(newRecords, newVersions, versionCount + 1, lastTokenUsesByPartition);
+    return new ModelState(newRecords, newVersions, newOrigins, lastTokenUsesByPartition);
   }
 
   ModelState removeRecords(Predicate<ModelRecord> isRemoved) {
@@ -136,7 +138,8 @@ public final class ModelState {
     }
     NavigableMap<String, ModelRecord> newRecords = new TreeMap<>(records);
     newRecords.values().removeIf(isRemoved);
-    return new ModelState(newRecords, lastVersions, versionCount, lastTokenUsesByPartition);
+    return new ModelState(
+        newRecords, lastVersions, lastOriginsByPartition, lastTokenUsesByPartition);
   }
 
   public @Nullable TokenUse findTokenUse(String partition, String token) {
@@ -151,6 +154,6 @@ public final class ModelState {
       String partition, String token, List<String> command, @Nullable ReplyPattern reply) {
     Map<String, TokenUse> uses = new HashMap<>(lastTokenUsesByPartition);
     uses.put(partition, new TokenUse(token, command, reply, uses.get(partition)));
-    return new ModelState(records, lastVersions, versionCount, uses);
+    return new ModelState(records, lastVersions, lastOriginsByPartition, uses);
   }
 }

@@ -11,8 +11,18 @@ import org.jspecify.annotations.Nullable;
 public final class Variable implements ReplyPattern {
   private static final long UNBOUND = 0;
 
-  /** A version's partition, and a number that orders it among the versions of one history. */
-  public record VersionOrigin(String partition, long ordinal) {}
+  /** The write that issued a version. It is compared by identity. */
+  public static final class VersionOrigin {
+    public final String partition;
+
+    /** The partition's preceding write, in whichever group and history that was. */
+    public final @Nullable VersionOrigin previous;
+
+    VersionOrigin(String partition, @Nullable VersionOrigin previous) {
+      this.partition = partition;
+      this.previous = previous;
+    }
+  }
 
   private final @Nullable VersionOrigin origin;
   private final long minValue;
