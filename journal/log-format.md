@@ -62,3 +62,16 @@ Filling a real tmpfs found what the simulated disk could not: when RocksDB fails
 drops the `NoSpace` subcode, so a replica that restarted on a full disk exited instead of waiting. After the
 fix, a group on one full tmpfs stalled, resumed when space was freed, did so again across a restart, and had all 90
 values that it acknowledged after the disk filled.
+
+## Figures of `LogBenchmark`
+
+On a 32-core AMD EPYC VM with ext4 on a virtio disk, while other work kept the load average at 20 to 45 and
+shared the disk.
+
+| Operation | Result (range of three runs) |
+| --- | --- |
+| Append and sync 1 KiB | p50 0.17–0.19 ms, p99 0.75–1.7 ms |
+| The same at a segment roll | p50 0.65–0.72 ms |
+| Append and sync 256 KiB | p50 0.32–0.48 ms, p99 1.1–4.2 ms; 349–626 MB/s, with preallocation beside it |
+| The same at a segment roll | p50 0.78–1.03 ms, p99 8–12 ms |
+| Open a log of 1 GiB | 72–99 ms |

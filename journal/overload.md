@@ -183,3 +183,17 @@ requests/s had no failed request, in one run each.
 They get backpressure, and bound their own queues or not. With 200 plain RESP connections that each kept 4,000
 `SET`s in a pipeline, 40 to 49% got `NOTAPPLIED the leader is overloaded`. Another connection's median `GET`
 took 180 to 300 ms, and 1 ms again 5 s later, with no election. That was before the limit on decoded requests.
+
+## The resulting thresholds
+
+The client detects an overload
+of a group's reads or writes when their backlog, and its total one, keep growing although replies arrive:
+
+| Growth of the total backlog | For | Lowest latency |
+| --- | --- | --- |
+| More than `maxQueuedCalls` | 250 ms | Any |
+| More than 4,096 calls; or any, within 5 s of an overload | 500 ms | Above 100 ms |
+| Any | 500 ms | Above 750 ms |
+
+It then admits the calls of twice the latency without load, plus a queue of 1,024 calls per I/O thread, but at least 10 ms and
+at most 40 ms of work.

@@ -66,3 +66,13 @@ One throwaway build had six mechanisms removed at once.
 | The delay between displacements | `TwinsTest`'s restarted twins fail |
 | The check that the directory is attached | Both rename cases of `VolumeInUseTest` fail |
 | The verification of a snapshot | `CorruptionTest`'s snapshot cases passed on a starved machine. With only this removed, both learners installed the damaged snapshot, which the test rejects. Presumably a compaction had found the damage first. |
+
+## Power loss on separate machines
+
+**Measured only on 0.1.0.**
+This test ran on AMD EPYC VMs with a 2 ms round trip, with the `orders` workload of `bench --config`.
+Four groups had one member on each of five machines, and the witness on a sixth, at 2,000
+writes/s and 1,000 reads/s for 260 s. Power loss, which drops unsynced writes, hit all five machines six times,
+one of them seven times and the witness's seven times. The 787,016 operations had no violation, and `verify` found
+identical replicas. The longest write stall was 5.3 s, and 137 requests were refused as overload. These machines
+keep `O_DIRECT` writes, so this tests the syncs of the identity and the store; only the simulator tests the log's.

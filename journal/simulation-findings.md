@@ -253,3 +253,14 @@ cores ran `run --first F --count 1000000 --seconds S` for 22 to 28 minutes, with
 The largest seed had 6.7 million events, against a mean of 7,300 and a limit of 10 million. The runner does not name it, and it was not examined.
 
 A profile offered no cheap speed-up: no method takes more than 3.4%, and collections pause for 0.3 s in all.
+
+## Verdicts and paths of the eleven million seeds
+
+| Verdict or path | Seeds of the long run |
+| --- | --- |
+| `CONVERGED`; `CONVERGED_AFTER_FORCE` | 10,277,566; 130,183 |
+| `BEYOND_FAULT_BOUND`; `ALL_LOGS_LOST` | 567,147; 137,613 |
+| A recovery appended its membership | 9,727,554 |
+| It used a witness; a donor; a placeholder; a declaration | 1,684,945; 535,262; 441,259; 62,738 |
+| A snapshot was installed; a crash interrupted an install | 2,651,831; 481,087 |
+| Power loss dropped unsynced data | 8,558,146 |

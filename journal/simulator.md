@@ -71,3 +71,8 @@ M can reach a quorum implies the same condition.
   bounded seeds over the bound. A counter for that case showed it. It is now 34 of 40,082.
 - A third of the CPU time was in recovery's assessment, over half of it choosing the same reporter for a
   seat again and again. `Evidence` now remembers the choice. The gain was not timed by itself.
+
+## The long run with slot moves
+
+**None of 163,895 such seeds failed** at commit 13bbd1d (`scripts/simulate run --profile SLOT_MOVES`). In 137,887 of them, leaders accepted 1.1 million
+requests for a move; 27,593 converged after `force-recover`, and 735 ended early, beyond the fault bound. A core runs about 340 a minute.

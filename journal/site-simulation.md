@@ -75,3 +75,43 @@ start would spend that CPU in all 2,000 processes to save a stall in the few tha
   for the rest. It is parsed on the main thread, and a lazy parser could not reject a bad file at once.
 - Watermark requests and the witness's work do not depend on the size of the site.
 - [Leader balancing](leader-balancing.md) does not herd at the lag that gossip has.
+
+## A cold restart of 400 groups, on 0.1.0
+
+400 groups of five with the production timeouts, from `scripts/simulate cold-restart`. Times are virtual
+and leave out the JVM's start.
+
+| Witnesses | Starts within | Disk latency up to | Terms used, mean | max | Serving after the last start, median | max |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0.1 s | 2 ms | 1.00 | 1 | 77 ms | 115 ms |
+| 0 | 10 s | 200 ms | 1.00 | 1 | 251 ms | 575 ms |
+| 1 | 0.1 s | 2 ms | 1.00 | 1 | 76 ms | 127 ms |
+| 1 | 10 s | 200 ms | 1.05 | 2 | 0 ms | 1,156 ms |
+
+## All phases with fragmented slots
+
+`scripts/simulate site --groups N` takes the real cores of each group through five phases, and replays their
+starts, stops and elections to the production [gossip](../docs/gossip.md) code of all replicas. Links have a latency of
+0.25 to 1 ms and no bandwidth limit, and host names have about 40 characters. Times are virtual. Traffic is the
+payload that a replica receives, on average; it sends as much. 400 groups take a minute or two, and 4,000 take
+about 50 minutes with a 14 GB heap.
+
+Slots are as fragmented as possible: each has moved, and is a range of its own.
+
+| Phase | Per replica | 10 groups | 400 | 4,000 |
+| --- | --- | --- | --- | --- |
+| Steady | Messages/s; bytes/s | 3.6; 140 | 3.6; 140 | 3.6; 140 |
+| | Most links (the mean is 6) | 9 | 13 | 14 |
+| | All views, encoded, kB | 628 | 823 | 2,336 |
+| Cold restart, starts within 10 s | kB in all | 1,550 | 1,719 | 5,870 |
+| | All slot maps right after the last start or election, ms | 110 | 65 | 90 |
+| 32 moves a second (10 with 10 groups) | kB/s | 4,158 | 386 | 109 |
+| | A new owner is known everywhere: median, maximum, ms | 45, 55 | 55, 65 | 70, 85 |
+| Rolling restart in 60 s | Messages/s; kB/s | 4.9; 77 | 37; 96 | 178; 291 |
+| | A new leader is known everywhere: median, maximum, ms | 45, 45 | 70, 265 | 205, 680 |
+| One zone of three loses power | kB in all | 584 | 622 | 1,848 |
+| | All slot maps right after the last election, s | 0.06 | 4.8 | 6.3 |
+
+The steady cost is flat. An event of the whole site costs each replica in proportion to the site, because every
+replica learns every new leader. A move republishes all ranges of its two groups, so it costs most where groups are few and fragmented. After a zone failure, about one replica in 200 has lost all of its links, and
+takes the transport's 4 s to notice.
