@@ -61,3 +61,44 @@ The tag is 8804776. An idle 32 vCPU AMD EPYC VM; 100,000 uniform keys, 1 KiB val
 | Thousand writes/s, on another such VM | 103, 100, 106 | |
 | Million reads/s, on that VM | 1.51, 1.27, 1.79 | Not measured |
 | CPU per read, µs | 3.4, 3.5, 3.1 | Not measured |
+
+## Changes in the builds before 0.1.0
+
+- A replica checks the space for a snapshot, and [deletes its outdated store](../docs/storage.md#space-for-an-image) if that
+  makes room, also on a completely full disk. Do not downgrade it until it has caught up.
+- A replica that waits for disk space deletes an abandoned snapshot, and the data that a snapshot has replaced.
+- Leaders are balanced with fewer moves, also while short of CPU. `placement` spreads the preferred leaders, so its
+  output differs from that of earlier builds.
+- `merge` no longer depends on the order of its files, and requires every two runs to overlap.
+- Leaders avoid machines with other leaders or [much CPU steal](../docs/leaders.md#balancing).
+- A leader [slows a heavy write load](../docs/protocol.md#slow-followers) for a follower that lags by more than
+  `leaders.max_follower_lag`, and for a learner. It keeps its term for up to 1.2 s while its quorum is slow.
+- From a round trip of about 3 ms, more reads share a confirmation round: fewer messages, but slightly slower reads.
+- The metric `rejoindb_process_start_time_seconds` is new.
+- A key no longer expires early if its leader stalls while the write arrives.
+- A saturating load no longer ends a replica with `Writes have been stopped`.
+- A restart leaves the verification of an unflushed log of over 64 MiB to its replay.
+- A restart takes less CPU time from its neighbors, and `rolling-restart` mostly polls the member that it waits for.
+- `HGETALL` of a very large hash no longer stalls its leader for seconds.
+- In RESP2, a repeated `RJ.ONCE` of `HRANDFIELD … WITHVALUES` gets a flat array, as the first one does.
+- `restore` keeps the epoch of the backup's record versions, so a later `force-recover` repeats no version.
+- `status` no longer misses a disk that is full just after a restart.
+- A connection no longer refuses every request if its leader was rebuilt during the check of an `RJ.SESSION` watermark.
+- `force-recover` reports the members that were not running, and the groups that it changed before a failure.
+- `rolling-restart` stops, with its report, if the address file becomes invalid.
+- Java client: an `Error` from a callback no longer affects other calls, and `clusterId` ignores letter case.
+- Java client: it queues less at a fast leader [in overload](../docs/java-client.md#overload), which raises the throughput. A refused
+  future can fail before `submit` returns, and retrying it no longer overflows the stack.
+- A busy leader reads its followers' acknowledgements sooner, which lowers a hot group's p99.
+
+Upgrading from a build with record format 1:
+
+- Its volumes and backups open unchanged.
+- Upgrade every replica of a group before a value over 128 KiB is written. The first such value starts record
+  format 2: replicas that are not upgraded then exit, and a downgrade is no longer possible
+  ([runbook](../docs/runbook.md#upgrade)).
+- Old and new builds exchange no gossip, so clients get more redirections until the upgrade is complete.
+- The node ids in `CLUSTER` replies change.
+- `timing.hedge_delay` is now the lower bound of an adaptive delay, and its default is 1 ms.
+- The Java client refuses calls with `NotAppliedException` during a [lasting overload](../docs/java-client.md#overload).
+  A refusal can reach a `Callback` on the calling thread, and only exceptions that `execute` throws have a stack trace.

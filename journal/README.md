@@ -1,0 +1,109 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the build of
+its time; [the manual](../README.md#documentation) describes today's.
+
+## Protocol and recovery
+
+- [consensus-core](consensus-core.md): How the core is divided, so that a simulator and a server both run it
+- [supersession-and-declarations](supersession-and-declarations.md): Two holes in the protocol: clones that were never superseded, and revived declarations
+- [misplaced-volumes](misplaced-volumes.md): How swapped volumes lost writes in 0.1.0, and the donor rule
+- [witness-availability](witness-availability.md): What a witness gains in a year of faults
+- [witness-cost](witness-cost.md): What a witness costs in CPU time and latency
+- [agreed-time](agreed-time.md): Expiry by the time of a majority
+- [version-ranges](version-ranges.md): Versions that do not repeat across histories
+- [formats-and-settings](formats-and-settings.md): Activating formats, and replicating settings
+
+## Leader changes and restarts
+
+- [handover](handover.md): The steps of a planned handover
+- [site-handovers](site-handovers.md): Handovers with many clients on small machines
+- [standby](standby.md): Naming the successor in advance
+- [warm-standby](warm-standby.md): Warming it with mirrored requests
+- [leader-warm-up](leader-warm-up.md): The synthetic warm-up, since replaced
+- [forwarding](forwarding.md): Forwarding requests after a handover
+- [leader-health](leader-health.md): Replacing slow and silent leaders
+- [contended-machines](contended-machines.md): CPU steal as a signal, since replaced
+- [leader-balancing](leader-balancing.md): Spreading leaders without a central service
+- [needless-elections](needless-elections.md): Elections on a busy machine
+- [restart-time](restart-time.md): From exec to voter with 7.5 GB
+- [start-cost](start-cost.md): The CPU time of a start
+
+## Storage and catch-up
+
+- [log-format](log-format.md): The log's write path and format
+- [async-log-writes](async-log-writes.md): Why the log keeps its own thread
+- [flush-stalls](flush-stalls.md): Memtable flushes in the tail latency
+- [volume-access](volume-access.md): Modes, locks and error codes of a volume
+- [growth-with-age](growth-with-age.md): Files and descriptors that grow with age
+- [image-transfer](image-transfer.md): Moving a snapshot between volumes
+- [catch-up](catch-up.md): Catching up from 20 GB behind
+- [small-disks](small-disks.md): A snapshot that does not fit beside the old store
+- [follower-lag](follower-lag.md): Bounding a follower's lag
+
+## Records and requests
+
+- [record-execution](record-execution.md): Command order, row layout, expiry and cursors
+- [record-format](record-format.md): Group format 4
+- [record-cache](record-cache.md): The row cache, and prefetching
+- [exactly-once-tokens](exactly-once-tokens.md): The token table of `RJ.ONCE`
+- [large-values](large-values.md): Chunks, and small requests beside large ones
+- [range-tombstones](range-tombstones.md): Ranges behind deleted rows
+- [parallel-scans](parallel-scans.md): The scans of YCSB's workload E
+- [request-path](request-path.md): The request path as a state machine
+- [pipeline-holes](pipeline-holes.md): Writes that overtook a refused one
+- [fairness](fairness.md): Small requests beside heavy traffic
+- [overload](overload.md): Refusing in overload
+- [client-memory](client-memory.md): The memory budget for clients
+- [memory-setting](memory-setting.md): One memory setting
+
+## Growth, feed and restore
+
+- [slot-moves](slot-moves.md): Moving slots between groups
+- [change-feed](change-feed.md): The change feed
+- [point-in-time-restore](point-in-time-restore.md): The archive, restores, export and import
+
+## Clients and networking
+
+- [java-client](java-client.md): Routing, retries and cost of the Java client
+- [stock-clients](stock-clients.md): Stock clients in failures and handovers
+- [client-connections](client-connections.md): The server's side of client connections
+- [peer-connections](peer-connections.md): Connections between processes that share names
+- [hedging](hedging.md): Hedging and read rounds on a slow network
+- [gossip](gossip.md): Gossip between groups
+
+## Operation
+
+- [administration](administration.md): Configuration and the administration commands
+- [process-life-cycle](process-life-cycle.md): Starting and stopping a process
+- [start-conditions](start-conditions.md): Waiting for DNS and files at a start
+- [diagnosis](diagnosis.md): Finding the cause of a slow group
+- [security-changes](security-changes.md): Rotating secrets, enabling TLS, and generated manifests
+- [launcher](launcher.md): Building while replicas run
+- [jvm-options](jvm-options.md): JVM options and the AOT cache
+
+## Measurements
+
+- [load-generator](load-generator.md): What the load generator measures
+- [baseline](baseline.md): The first working commit, and the builds up to 0.1.0
+- [average-group](average-group.md): The cost of a group at 150 writes/s and 625 reads/s
+- [hot-group](hot-group.md): The top throughput of one group
+- [full-size-group](full-size-group.md): One group with 7.5 GB of orders
+- [core-thread](core-thread.md): What runs on the core's thread
+- [tail-latency](tail-latency.md): Tail latency, request by request
+- [slice](slice.md): Rolling restarts beside etcd and MongoDB
+- [dense-site](dense-site.md): A whole site on one machine
+- [full-size-run](full-size-run.md): 2,000 replicas on separate machines
+
+## Verification
+
+- [simulator](simulator.md): The simulator and its fault mix
+- [simulation-findings](simulation-findings.md): What it found in the protocol
+- [simulated-request-path](simulated-request-path.md): What it found in the request path
+- [simulated-moves](simulated-moves.md): What it found in slot moves
+- [site-simulation](site-simulation.md): Gossip among up to 4,000 groups
+- [fake-scheduler](fake-scheduler.md): Faults on real processes, within the fault bound
+- [real-process-faults](real-process-faults.md): Disk and link faults, and power loss
+- [hour-of-churn](hour-of-churn.md): An hour of scheduler faults
+- [history-checker](history-checker.md): Checking every operation of a large history
+- [independent-check](independent-check.md): The audit, and what it found
