@@ -97,24 +97,31 @@ final class AotTraining {
     stopMembers(LAYOUT.getAllProcesses());
   }
 
-  /** The generator has its own JVM, so that the cache has neither its classes nor its profiles. */
-  private void restartLeaderUnderLoad() throws IOException, InterruptedException {
+  /** A client has its own JVM, so that the cache has neither its classes nor its profiles. */
+  private Process startClient(String... arguments) throws IOException {
     ProcessBuilder builder =
-        new ProcessBuilder(
-                Launcher.getCurrent().script().toString(),
-                "bench",
-                "--config=" + config.getFile(),
-                "--directory=" + directory,
-                "--history=" + directory.resolve("history"),
-                "--no-check",
-                "--keys-per-group=100",
-                "--warm-up=0s",
-                "--duration=3s",
-                "--writes-per-second=500",
-                "--reads-per-second=2000")
-            .inheritIO();
+        new ProcessBuilder(Launcher.getCurrent().script().toString())
+            .inheritIO()
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    builder.command().addAll(List.of(arguments));
+    builder.command().add("--config=" + config.getFile());
     builder.environment().put("REJOINDB_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
-    Process generator = builder.start();
+    return builder.start();
+  }
+
+  private void restartLeaderUnderLoad() throws IOException, InterruptedException {
+    Process generator =
+        startClient(
+            "bench",
+            "--directory=" + directory,
+            "--history=" + directory.resolve("history"),
+            "--no-check",
+            "--keys-per-group=100",
+            "--warm-up=0s",
+            "--duration=3s",
+            "--writes-per-second=500",
+            "--reads-per-second=2000");
+    Process consumer = startClient("changes", "--existing");
     try {
       GroupStatus status;
       do {
@@ -129,6 +136,7 @@ final class AotTraining {
       }
     } finally {
       generator.destroyForcibly();
+      consumer.destroyForcibly();
     }
   }
 

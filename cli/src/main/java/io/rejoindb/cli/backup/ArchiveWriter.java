@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveWriter {
   private static final int SEGMENT_BYTES = 8 << 20;
+  private static final Duration SYNC_INTERVAL = Duration.ofMillis(500);
 
   private final GroupArchive archive;
   private final LogIndex startIndex;
@@ -41,6 +43,7 @@ final class ArchiveWriter {
   private @Nullable Path segment;
   private long segmentBytes;
   private long coveredMillis;
+  private long syncNanos = System.nanoTime();
 
   private ArchiveWriter(GroupArchive archive, LogPosition position) throws IOException {
     this.archive = archive;
@@ -96,8 +99,8 @@ final class ArchiveWriter {
     return new ArchiveRequest(archive.historyId(), position);
   }
 
-  /** Appends the reply to {@link #createNextRequest}. It syncs unless more entries are waiting. */
-  void appendReply(ArchiveReply reply) throws IOException {
+  /** Appends the reply to {@link #createNextRequest}. Returns its size in bytes. */
+  int appendReply(ArchiveReply reply) throws IOException {
     Path file = segment != null ? segment : createSegment();
     for (LogEntry entry : reply.entries()) {
       SlotOwnership changed = LoggedState.findOwnership(entry);
@@ -113,12 +116,14 @@ final class ArchiveWriter {
     segment = segmentBytes < SEGMENT_BYTES ? file : null;
     try (FileOutputStream output = new FileOutputStream(file.toFile(), true)) {
       output.write(bytes);
-      if (segment == null || reply.coveredMillis() != 0) {
+      if (segment == null || System.nanoTime() - syncNanos > SYNC_INTERVAL.toNanos()) {
+        syncNanos = System.nanoTime();
         output.getChannel().force(false);
       }
     }
     position = frame.getLastPosition();
     coveredMillis = Math.max(coveredMillis, reply.coveredMillis());
+    return bytes.length;
   }
 
   private Path createSegment() throws IOException {

@@ -5,7 +5,6 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
-import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -30,8 +30,11 @@ import java.util.stream.Collectors;
  * group. It takes a backup whenever a group's archive has none from which it can continue.
  */
 public final class ClusterArchiver {
-  /** Below the time for which a leader keeps entries in memory for its readers. */
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Bounds the memory for the replies of busy and lagging groups, which have megabytes each. */
+  private static final int MAX_BUSY_REQUEST_COUNT = 32;
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
@@ -41,6 +44,7 @@ public final class ClusterArchiver {
   private final Path backups;
   private final ClusterBackup.Options options;
   private final PeerClient peers;
+  private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
   private final Map<GroupId, Task> tasks = new HashMap<>();
   private volatile AdminClient admin;
   private volatile Map<GroupId, GroupBackup> latestBackups = Map.of();
@@ -154,11 +158,18 @@ public final class ClusterArchiver {
   private void archiveGroup(GroupId group, GroupArchiver archiver)
       throws IOException, InterruptedException {
     try (LogClient log = new LogClient(peers, () -> findLeader(group))) {
+      boolean isBusy = false;
       while (!admin.getConfig().getLayout().isRemoved(group)) {
-        ClusterLayout layout = admin.getConfig().getLayout();
-        if (!archiver.archiveReply(log, layout, latestBackups.get(group))) {
-          Thread.sleep(POLL_INTERVAL);
+        if (isBusy) {
+          busyPermits.acquire();
         }
+        Duration delay =
+            archiver.archiveReply(log, admin.getConfig().getLayout(), latestBackups.get(group));
+        if (isBusy) {
+          busyPermits.release();
+        }
+        isBusy = delay.compareTo(GroupArchiver.MAX_POLL_DELAY) < 0;
+        Thread.sleep(delay);
       }
     }
   }

@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
  * not outlast the backup that must follow.
  */
 final class GroupArchiver {
+  /** Below the time for which a leader keeps entries in memory for its readers. */
+  static final Duration MAX_POLL_DELAY = Duration.ofMillis(500);
+
+  /**
+   * Likewise below the size. A busy group is polled sooner, so that its leader need not read its
+   * disk.
+   */
+  private static final long POLL_BYTES = 1 << 20;
+
   private static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
 
   private final Path backups;
@@ -26,6 +35,7 @@ final class GroupArchiver {
   private volatile @Nullable ArchiveWriter writer;
   private String reportedState = "";
   private long caughtUpNanos = System.nanoTime();
+  private long bytesSinceCaughtUp;
 
   GroupArchiver(Path backups, GroupId group, Consumer<String> progress) {
     this.backups = backups;
@@ -44,27 +54,27 @@ final class GroupArchiver {
     return current != null && current.continuesBackup(backup);
   }
 
-  /** Archives one reply, and returns whether the next should be requested at once. */
-  boolean archiveReply(LogClient log, ClusterLayout layout, @Nullable GroupBackup latestBackup)
+  /** Archives one reply, and returns the delay before the next request, which may be negative. */
+  Duration archiveReply(LogClient log, ClusterLayout layout, @Nullable GroupBackup latestBackup)
       throws IOException {
     ArchiveWriter current = writer;
     ArchiveRequest request = current == null ? ArchiveRequest.PROBE : current.createNextRequest();
+    long requestNanos = System.nanoTime();
     ArchiveReply reply = log.fetchReply(request);
     if (reply == null) {
       reportState("waiting for a leader");
-      return false;
+      return MAX_POLL_DELAY;
     }
     if (reply.logEnd() != null) {
       return replaceWriter(request, reply.logEnd(), latestBackup);
     }
-    requireNonNull(current).appendReply(reply);
+    bytesSinceCaughtUp += requireNonNull(current).appendReply(reply);
     if (reply.coveredMillis() == 0) {
       if (System.nanoTime() - caughtUpNanos > MAX_CURRENT_LAG.toNanos()) {
         reportState("behind");
       }
-      return true;
+      return Duration.ZERO;
     }
-    caughtUpNanos = System.nanoTime();
     reportState(
         current
             .listRecipients()
@@ -72,10 +82,19 @@ final class GroupArchiver {
             .map("its slots have moved to group %s, which group-changes lacks"::formatted)
             .findFirst()
             .orElse(continuesBackup(latestBackup) ? "current" : "waiting for a backup"));
-    return false;
+    long nowNanos = System.nanoTime();
+    // The time that a request takes counts toward the next interval.
+    Duration delay =
+        Duration.ofNanos(nowNanos - caughtUpNanos)
+            .multipliedBy(POLL_BYTES)
+            .dividedBy(bytesSinceCaughtUp)
+            .minusNanos(nowNanos - requestNanos);
+    caughtUpNanos = nowNanos;
+    bytesSinceCaughtUp = 0;
+    return delay.compareTo(MAX_POLL_DELAY) < 0 ? delay : MAX_POLL_DELAY;
   }
 
-  private boolean replaceWriter(
+  private Duration replaceWriter(
       ArchiveRequest refused, ArchiveRequest logEnd, @Nullable GroupBackup latestBackup)
       throws IOException {
     GroupArchive archive = new GroupArchive(backups, group, logEnd.historyId());
@@ -91,9 +110,9 @@ final class GroupArchiver {
               archive, refused.after().index(), latestBackup, logEnd.after());
     } else {
       reportState("GAP: its log was rolled back to before index " + refused.after().index());
-      return false;
+      return MAX_POLL_DELAY;
     }
-    return true;
+    return Duration.ZERO;
   }
 
   private void reportState(String state) {

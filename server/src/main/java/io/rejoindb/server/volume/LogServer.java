@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQuery;
@@ -14,6 +15,7 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /** Serves a leader's committed entries to archivers, with a thread for each connection. */
 public record LogServer(NodeHandle node, GroupId group) {
   private static final Logger LOG = LoggerFactory.getLogger(LogServer.class);
-  private static final int MAX_REPLY_BYTES = 512 << 10;
+  private static final int QUERY_BYTES = 512 << 10;
+  private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   public void acceptChannel(Channel channel) {
@@ -38,32 +41,48 @@ public record LogServer(NodeHandle node, GroupId group) {
 
   private void serveConnection(FrameConnection connection) {
     try (connection) {
-      while (true) {
-        connection.send(
-            computeReply(connection.receive(ArchiveRequest::read, IDLE_TIMEOUT)),
-            ArchiveReply::write);
+      // Each reply costs a round trip and a confirmation, so replies grow while the archiver lags.
+      for (long replyBytes = 0; ; ) {
+        ArchiveReply reply =
+            computeReply(
+                connection.receive(ArchiveRequest::read, IDLE_TIMEOUT),
+                Math.min(2 * replyBytes, MAX_REPLY_BYTES));
+        connection.send(reply, ArchiveReply::write);
+        replyBytes = sumBytes(reply.entries());
       }
     } catch (ImageUnavailableException | CompletionException failure) {
       LOG.debug("closing a log connection: {}", failure.toString());
     }
   }
 
-  private ArchiveReply computeReply(ArchiveRequest request) {
+  private ArchiveReply computeReply(ArchiveRequest request, long maxBytes) {
     ServingSession session = node.getView(group).session();
     long timeMillis = node.getGroupClock().getCorrectedTime().toEpochMilli();
     LogIndex readIndex = session == null ? null : confirmLeadership(session).orElse(null);
     if (session == null || readIndex == null) {
       return ArchiveReply.UNAVAILABLE;
     }
-    return switch (queryEntries(session, request.historyId(), request.after())) {
-      case Failure failure -> describeFailure(session, failure);
-      case EntryQueryResult.Entries found ->
-          new ArchiveReply(
-              null,
-              found.entries(),
-              found.getLastPosition().index().isAtLeast(readIndex) ? timeMillis : 0,
-              null);
-    };
+    List<LogEntry> entries = new ArrayList<>();
+    LogPosition position = request.after();
+    do {
+      switch (queryEntries(session, request.historyId(), position)) {
+        case Failure failure -> {
+          return entries.isEmpty()
+              ? describeFailure(session, failure)
+              : new ArchiveReply(null, entries, 0, null);
+        }
+        case EntryQueryResult.Entries found -> {
+          entries.addAll(found.entries());
+          position = found.getLastPosition();
+        }
+      }
+    } while (readIndex.isAfter(position.index()) && sumBytes(entries) < maxBytes);
+    return new ArchiveReply(
+        null, entries, position.index().isAtLeast(readIndex) ? timeMillis : 0, null);
+  }
+
+  private static long sumBytes(List<LogEntry> entries) {
+    return entries.stream().mapToLong(LogEntry::estimateByteCount).sum();
   }
 
   private ArchiveReply describeFailure(ServingSession session, Failure failure) {
@@ -76,7 +95,7 @@ public record LogServer(NodeHandle node, GroupId group) {
 
   private EntryQueryResult queryEntries(
       ServingSession session, HistoryId historyId, @Nullable LogPosition after) {
-    EntryQuery query = new EntryQuery(historyId, after, MAX_REPLY_BYTES, 0);
+    EntryQuery query = new EntryQuery(historyId, after, QUERY_BYTES, 0);
     return waitForCore((replica, callback) -> replica.queryEntries(session, query, callback));
   }
 
