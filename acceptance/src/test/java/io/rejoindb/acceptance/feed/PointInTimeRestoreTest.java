@@ -343,7 +343,7 @@ class PointInTimeRestoreTest {
     client.execute(Commands.set("{b}order:kept", "1"));
     List<MemberName> members = cluster.getLayout().getMembers(GROUP);
     MemberName survivor = cluster.waitForLeader(GROUP);
-    cluster.kill(List.of(survivor));
+    cluster.getProcess(survivor).stop();
     client.execute(Commands.set("{b}order:lost", "2"));
     Instant time = Instant.now();
     archiver.getProcess().destroyForcibly().waitFor();
