@@ -85,11 +85,11 @@ final class HashScanCommands {
   /** Picks {@code count} distinct fields, or minus {@code count} fields with repetition. */
   private static List<Reply> pickFields(
       KeyspaceReader keyspace, byte[] key, long count, boolean withValues) {
-    List<HashField> sample =
-        readSample(keyspace.openHash(key), Math.max(Math.abs(count), SAMPLE_SIZE));
+    HashReader hash = keyspace.openHash(key);
+    List<HashField> sample = readSample(hash, Math.max(Math.abs(count), SAMPLE_SIZE));
     ThreadLocalRandom random = ThreadLocalRandom.current();
+    Collections.shuffle(sample, random);
     if (count >= 0 || sample.isEmpty()) {
-      Collections.shuffle(sample, random);
       return List.copyOf(
           viewFields(
               sample,
@@ -97,7 +97,7 @@ final class HashScanCommands {
               withValues));
     }
     keyspace.countWork(-count * ReplySizes.ELEMENT_OVERHEAD_BYTES);
-    int[] indexes = random.ints(-count, 0, sample.size()).toArray();
+    int[] indexes = drawSampleIndexes((int) -count, hash.getFieldCount());
     for (int index : indexes) {
       HashField field = sample.get(index);
       keyspace.countReadBytes((long) field.name().length + field.value().length);
@@ -112,6 +112,17 @@ final class HashScanCommands {
                     + field.value().length)
             .sum();
     return sampleBytes < -count * ReplySizes.ELEMENT_OVERHEAD_BYTES ? view : List.copyOf(view);
+  }
+
+  /** Draws among all fields, and maps each that is new to the next of a shuffled sample. */
+  private static int[] drawSampleIndexes(int drawCount, long fieldCount) {
+    int[] indexes = new int[drawCount];
+    int distinctCount = 0;
+    for (int draw = 0; draw < drawCount; draw++) {
+      long index = ThreadLocalRandom.current().nextLong(fieldCount);
+      indexes[draw] = index < distinctCount ? (int) index : distinctCount++;
+    }
+    return indexes;
   }
 
   /** Creates each element on demand: millions of live objects make a long garbage collection. */
