@@ -32,7 +32,7 @@ write p99 was 184 ms. The suspects were the source's verification, compaction, a
 
 ## Measurements
 
-Single runs, since each takes minutes. [Performance](../docs/performance.md#catch-up) has the final ones.
+Single runs, since each takes minutes. The final ones are [below](#full-size-before-the-adaptive-window).
 
 | 20 GB to an empty volume | Before the first chunk | Copy | Final verification | Write p99 |
 | --- | --- | --- | --- | --- |
@@ -85,3 +85,30 @@ scan of the newest log segment and of the spare after it took more than half, an
 RocksDB was a small part. Both scans are bounded whatever the store's size: by the segment size, and by the 512 MiB at
 which a flush is requested. Two attempts on an idle machine's disk were cut off after 200 and 330 s, without output:
 the bulk load alone takes three minutes on tmpfs, and the read-back more. [restart-time.md](restart-time.md) continues from here.
+
+## Full size, before the adaptive window
+
+One run each, on 4-vCPU VMs with a round trip of 2 ms, under the average load.
+
+| Member | Voters up | Image | Exec to voter | Copy | Plain TCP, same pair | Write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Empty | 4 | 20.1 GB | 95 s | 215 MB/s | 185 MB/s | No write over 25 ms |
+| Empty | 4 | 20.1 GB | 284 s | 71 MB/s | Not measured | 8.5 ms in the 110 s with load |
+| Empty | 3 | 20.1 GB | 343 s | 59 MB/s | 53 MB/s | **48 ms** for 130 s, then **34 ms** |
+| Missed 19.6 GB of writes to 7.5 GB | 4 | 8.9 GB | 128 s | 70 MB/s | 74 MB/s | 11 ms in the 80 s measured |
+| Missed 21 GB; the leader's machine was lost after 97 s | 4, then 3 | 10.3 GB | 189 s | 55 MB/s | 66 MB/s | **39 ms**; max 397 ms at the failover |
+
+![Latency during two catch-ups of 20 GB; in the second, each end was killed once](catch-up.svg)
+
+## Pacing a replay of the log
+
+A replay has up to 8 MiB in flight. With three voters on separate 4-vCPU VMs, 700 MiB raised the write p99 from 12 to 27 ms, and with a fixed
+1 MiB from 19 to 33 ms. So 71e670ec gave it the adaptive window of a snapshot. 09c7c969 reverts that. With 500 MiB, alternately, on hosts that had become busy:
+
+| Leader | Write p99 before, ms | During the replay | Exec to voter, s |
+| --- | --- | --- | --- |
+| 0.1.0 | 56, 29, 24 | 70, 47, 36 | 7.3, 3.8, 3.2 |
+| Adaptive window | 38, 53, 27 | 60, 57, 68 | 14.3, 11.0, 4.1 |
+
+The window is controlled by the time to an acknowledgement, which includes the follower's sync and all jitter. Both look like a queue. In the simulator, a follower with syncs of 20 ms
+took 13 times as long. A better signal would be a round trip without the sync. These kernels use BBR, which may already keep the queue short.
