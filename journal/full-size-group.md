@@ -30,7 +30,7 @@ RocksDB alone, on the loaded files and 4 vCPUs, in µs of CPU time:
 | From the disk, with `O_DIRECT` (not kept) | 93 to 155 | 330 to 538 |
 
 The disk served 78,000 random reads/s to 32 threads, at 22 µs of CPU time each, and the loaded leader asks for 18,000. So the leader's
-CPU is the limit. Misses alone cost about 20 µs per operation in the page cache, and 70 µs under the limit. On 8 vCPUs that allows
+CPU is the limit. At the third row's rates, misses alone cost about 20 µs per operation in the page cache, and 70 µs under the limit. On 8 vCPUs that allows
 400,000 and 115,000 operations/s. The [measured rates](../docs/performance.md#a-group-at-full-size) are a seventh and a third of that. On those
 machines 1,000 cached partitions reached only 46,000 to 68,000 in their first 15 s, and the leader was a third idle with the large data set: a
 connection waits for each batch of misses before its next.
@@ -72,7 +72,8 @@ is unknown. Collections that were logged afterwards took at most 47 ms. The peri
 
 A member writes 1.65 KB to its disk for each write, so five members on one disk of 1.66 GB/s are limited to 200,000 writes/s. Three times SOFAJRaft
 is beyond that. At 177,000, the leader's applier is busy 88% of the time, its write executor 79% and its core thread 66%. The five appliers
-take 36% of all CPU time.
+take 36% of all CPU time. In the final runs of 60 s, nothing below made the rate or the CPU time differ from 0.1.0's, and the leader
+took 0.7 GiB more, probably because its row cache may now grow further.
 
 | Option | Result |
 | --- | --- |
