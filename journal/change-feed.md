@@ -40,7 +40,10 @@ benchmarks/change-feed.sh 1 12 --scenario rolling-restart-hot
 | Roll at 5,000 writes/s and 20,000 reads/s, three leader changes in 16 s | | | 7, 7, 7 | 50, 52, 34 |
 
 The medians of the throughput differ by 1%, well within the spread. In the first pair of runs with a consumer, the VM's CPUs waited 16 s for the host's.
-The roll's lag is at its target of 50 ms, and one run misses it; the write p99 was 20, 14 and 11 ms. An untested guess at the cause: feed requests are
+The roll's lag is at its target of 50 ms, and one run misses it; the write p99 was 20, 14 and 11 ms. The likely cause: feed requests are
 not mirrored, so each new leader decodes with cold code. On an overloaded machine, a consumer at top throughput fell up to 1.4 s behind.
 
-The cost of the unused feed was not measured. It is two checks of an empty queue in each pass of the core, and a few null checks for each request.
+The AOT training therefore has a consumer now. In a scaled-down roll (an 8-core VM, 1,000 writes/s and 4,000 reads/s, four leader changes in 23 s), alternating
+runs had a lag p99 of 39, 28 and 35 ms without it, and 23, 24 and 22 ms with it. The hot roll was not repeated.
+
+At top write throughput, 3 of 2,341 samples of the servers' Java code were in the unused feed. It is two checks of an empty queue in each pass of the core, and a few null checks for each request.
