@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
-import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.acceptance.fixture.RespConnection;
-import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.hostile.HostileOptions;
 import io.rejoindb.testbed.hostile.HostileReport;
@@ -16,7 +13,6 @@ import io.rejoindb.testbed.hostile.HostileTraffic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -26,17 +22,7 @@ class HostileTrafficTest {
 
   @Test
   void leaderWithASmallHeapAnswersRightAndFreesAllMemory() throws Exception {
-    Launcher launcher =
-        Launchers.createWithSetup(
-            clusters.createDirectory(),
-            "export REJOINDB_JAVA_OPTIONS=\"$REJOINDB_JAVA_OPTIONS -Xmx256m\"");
-    LocalCluster cluster =
-        clusters.start(
-            clusters.create(
-                new ClusterLayout("orders", 1, 3, 0),
-                0,
-                Clusters.createSettings(Duration.ofSeconds(3)),
-                launcher));
+    LocalCluster cluster = clusters.startGroupWithSmallHeaps();
     Address leader = cluster.getProcess(cluster.waitForLeader(GroupAssertions.GROUP)).getAddress();
 
     HostileReport report =

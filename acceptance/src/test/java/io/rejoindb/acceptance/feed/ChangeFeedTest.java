@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
-import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.Commands;
@@ -17,7 +16,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
-import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.scheduler.FaultKind;
 import io.rejoindb.testbed.scheduler.FaultPlanner;
@@ -165,17 +163,7 @@ class ChangeFeedTest {
   /** Its batch exceeds what the reply of a read may hold. */
   @Test
   void largeTransactionArrivesWholeFromASmallHeap() throws Exception {
-    Launcher launcher =
-        Launchers.createWithSetup(
-            clusters.createDirectory(),
-            "export REJOINDB_JAVA_OPTIONS=\"$REJOINDB_JAVA_OPTIONS -Xmx256m\"");
-    LocalCluster cluster =
-        clusters.start(
-            clusters.create(
-                new ClusterLayout("orders", 1, 3, 0),
-                0,
-                Clusters.createSettings(Duration.ofSeconds(3)),
-                launcher));
+    LocalCluster cluster = clusters.startGroupWithSmallHeaps();
     ChangeFeed feed = clusters.connect(cluster).openFeed(ChangeFeed.Start.NOW);
     Stream<String> pairs =
         IntStream.range(0, 65_000).boxed().flatMap(number -> Stream.of("{t}" + number, ""));
