@@ -66,6 +66,8 @@ def describe_run(options, label, files):
     if switches:
         report |= describe_moves(result, writes, switches)
     if "rebalanced_time" in result:
+        if result["rebalanced_time"] > result["end_time"] - result["phase_seconds"]:
+            report["errors"].append("the rebalance had not ended when the last phase began")
         report |= describe_throughput(result, [file.parent / file.stem / "load.log" for file in generator_files])
     return report
 
