@@ -1,0 +1,76 @@
+# Adding groups, slot maps and rebalancing
+
+## Problem
+
+The group count determined slots, witnesses, gossip neighbors and the Java client's group ids, so no part survived a change of it.
+[slot-moves.md](slot-moves.md) has the protocol inside the logs; this is everything around it.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where added groups are listed | A file of its own, written by the commands | `cluster.toml`: a program would edit a file with people's comments. A larger `groups` looks like the mistake that must be refused. |
+| Their witnesses | New processes for each addition | Existing ones would have to start cores while running. The price is one process per addition, also of one group. |
+| Their neighbors | Drawn among the groups that existed at creation | Drawing anew would lose the saved watermarks. |
+| The slot map | Rebuilt on demand from the latest views | Keeping the highest epoch ever seen would outlive a forced recovery that takes it back. |
+| How the Java client tells a moved slot from a new leader | `OTHERGROUP`, with the range and members | A reload is rate-limited to 200 ms. Guessing by address fails with recycled ones. Asking costs a round trip in the pause. |
+| Its leader probe | `DBSIZE` | A key can move away. |
+| Resuming | Wait for running moves, then plan again | A plan file would be outdated and on one machine. |
+| The plan | Greedy runs of consecutive slots, by excess load and size | Single slots would fragment the map and follow sampling noise. |
+
+With 16,384 ranges, `CLUSTER SLOTS` first had 8.9 MB and took 31 to 49 ms to encode. Listing followers once per group made that 3.7 MB and 3 to 9 ms.
+
+The Java client of 0.1.0 takes a range's position for its group id. After `add-groups` it answered 40 of 40 increments rightly. After a rebalance,
+a running one answered 23 and failed 17, and a new one failed all, with `WRONGGROUP` and no wrong answer.
+
+## On separate machines
+
+[scale.md](../docs/scale.md#moving-slots) has the set-up. Every line is one run. None had a failed request, and no finished check a violation.
+
+| Run | Result |
+| --- | --- |
+| Two-core servers with six replicas each, 1 GiB | 7 MiB/s; steady p99 19 to 42 ms. The window rule was suspected, but these machines were too small, and the rule is unchanged below. |
+| The same, doubling | 14,200 to 15,000 requests/s, with 140 elections |
+| Four-core servers, 512 MiB | 26 to 29 MiB/s; slowest write near the switch 112, 36 and 135 ms |
+| The same with a bounded young generation | 29, 44 and 20 ms. The stalls had come 0.6 s after the switch, in the whole target. A flush at the ownership entry was a wrong guess: they recurred every 9 s of a copy. Other commits differ too, so collections are an inference. |
+| Doubling, 80% reads, 2,048 outstanding | 86,000 to 113,000/s; the change took 26 s |
+| Doubling, 50% reads of 100 B, 8,192 outstanding | 250,000 to 344,000/s; 73 s. One of the two checks timed out. |
+| Doubling, 1 KiB writes, links capped at 400 Mbit/s | 26,000/s before; 147 s, too late for a figure afterwards. 47 transfers started because a saturated leader counted as degraded. |
+| Skew, 80% reads | One group's load went from 174,000 to a planned 58,000 in 34 s. Throughput went only from 128,000 to 134,000/s. |
+| Skew, 50,000 writes/s of 1 KiB | The first move copied 1 GiB for 3 MiB of data, and ended only about when the load did. |
+
+The two generators probably limit the runs with 80% reads: one group alone gave as much as six. A closed loop also runs at the pace of its
+slowest group, and a roll always has one with a cold leader. Neither was isolated, so a factor of 1.8 is neither shown nor refuted.
+
+## A move does not catch up with a source that writes at full speed
+
+The copy reads 1 MiB of log per batch, one batch at a time. Two groups of three on one 32-core VM, at 200,000 writes/s of 1 KiB, moving a third
+of the source's slots, two alternating runs of 22 s each:
+
+| Log per batch | Copied, MiB | Finished |
+| --- | --- | --- |
+| 1 MiB | 70, 19 | No |
+| 8 MiB | 611, 433 | No |
+
+The larger batch was not kept: it is no fix, and 32 exports could hold 256 MiB. The source must slow its writes while a copy loses ground, as it does for a
+[lagging follower](follower-lag.md). That is not built.
+
+## Gossip without moved slots
+
+For comparison with the [fragmented site](../docs/simulation.md#gossip-in-a-whole-site):
+
+| Phase | Per replica | 10 groups | 50 | 200 | 400 | 4,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady | Messages/s | 3.6 | 3.6 | 3.6 | 3.6 | 3.6 |
+| | Bytes/s | 140 | 140 | 140 | 140 | 140 |
+| | Most links (the mean is 6) | 9 | 13 | 12 | 13 | 14 |
+| | Heap for the views, kB | 11 | 58 | 222 | 432 | 4,300, extrapolated |
+| Cold restart, starts within 10 s | Messages/s over 20 s | 3.6 | 6.8 | 17 | 27 | 83 |
+| | kB in all | 12 | 47 | 176 | 350 | 4,219 |
+| | All slot maps right after the last start or election, ms | 35 | 65 | 65 | 65 | 85 |
+| Rolling restart in 60 s | Messages/s | 4.7 | 8.7 | 21 | 35 | 147 |
+| | kB/s | 0.6 | 2.5 | 9.4 | 18 | 216 |
+| | A new leader is in all slot maps, median, ms | 35 | 55 | 65 | 65 | 210 |
+| | The same, maximum, ms | 45 | 65 | 110 | 140 | 605 |
+| One zone of three loses power | kB in all | 5 | 17 | 62 | 126 | 1,302 |
+| | All slot maps right after the last election, s | 0.05 | 4.5 | 4.2 | 4.7 | 4.9 |
