@@ -60,6 +60,7 @@ its time; [the manual](../README.md#documentation) describes today's.
 ## Growth, feed and restore
 
 - [slot-moves](slot-moves.md): Moving slots between groups
+- [growth](growth.md): Adding groups, slot maps and rebalancing
 - [change-feed](change-feed.md): The change feed
 - [point-in-time-restore](point-in-time-restore.md): The archive, restores, export and import
 
@@ -86,12 +87,15 @@ its time; [the manual](../README.md#documentation) describes today's.
 
 - [load-generator](load-generator.md): What the load generator measures
 - [baseline](baseline.md): The first working commit, and the builds up to 0.1.0
+- [first-release](first-release.md): The complete measurements of 0.1.0
 - [average-group](average-group.md): The cost of a group at 150 writes/s and 625 reads/s
 - [hot-group](hot-group.md): The top throughput of one group
 - [full-size-group](full-size-group.md): One group with 7.5 GB of orders
+- [command-families](command-families.md): The commands that were furthest from their floor
 - [core-thread](core-thread.md): What runs on the core's thread
 - [tail-latency](tail-latency.md): Tail latency, request by request
 - [slice](slice.md): Rolling restarts beside etcd and MongoDB
+- [saturated-machine](saturated-machine.md): Many groups on a saturated machine
 - [dense-site](dense-site.md): A whole site on one machine
 - [full-size-run](full-size-run.md): 2,000 replicas on separate machines
 

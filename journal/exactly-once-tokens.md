@@ -29,7 +29,7 @@ saves only the lookups; that case was not measured.
 
 Separate runs with and without tokens gave 8, 13 and 7% on 8 vCPUs and 1% on 32, while runs of one variant differed
 by 20%. `benchmarks/driver exactly-once` instead switches tokens in one running group, in rounds of off, on, on,
-off. Nine runs gave 6.0 ± 2.0%; [performance.md](../docs/performance.md#witnesses-and-exactly-once-writes) lists
+off. Nine runs gave 6.0 ± 2.0%; [first-release.md](first-release.md#witnesses-and-exactly-once-writes) lists
 them. One run with 100 B values gave 6.1 ± 4.6%, and one with 8 writes in flight 4.2 ± 6.1%.
 
 In a profile, tokens added about 15% to the write executor, over half of it the two CRCs of the arguments. The

@@ -35,7 +35,7 @@ The leader also pins its log for every connected follower, not only for those 30
 
 ## Measurements
 
-[performance.md](../docs/performance.md#bulk-load-on-slow-links) has the lag. The figures below compare 4e57b40 (behind
+[first-release.md](first-release.md#bulk-load-on-slow-links) has the lag. The figures below compare 4e57b40 (behind
 proxies: ece5fd6) with that commit plus this change and the one in [needless-elections.md](needless-elections.md#under-a-bulk-load), in
 alternating runs. The two were not timed separately. No run had a failed request or a violation.
 

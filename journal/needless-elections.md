@@ -38,7 +38,7 @@ same member was elected again within 300 ms. Two causes were found:
 | Keep serving during the 1.2 s | No step-down in two runs, but a scripted trace failed: a zombie in a minority still accepted requests. The session now ends after 300 ms, as before. |
 | 1.2 s also when nobody answers | Not built: the heartbeats of a leader that cannot receive would prevent its replacement for that long. |
 | Two more heartbeats when nobody answers | Such a leader was replaced after 413 to 520 ms in 25 simulated runs, against 313 to 420. The target is 500. |
-| **One more heartbeat** | Chosen. [performance.md](../docs/performance.md#bulk-load-on-slow-links) has the result. |
+| **One more heartbeat** | Chosen. [first-release.md](first-release.md#bulk-load-on-slow-links) has the result. |
 | A second connection for heartbeats, or an adaptive window | Not built: every append already counts as a heartbeat, and now gets an answer. |
 
 The two fixes were measured only together. With both, the longest write stall of `leader-pause` was 401 ms (468 before) and that of

@@ -30,7 +30,7 @@ infinitely slow, so they are not those of the answered requests; the report has 
 In the first row, the backlog from before the shedding took most of the 5 s phase to drain. In the second,
 the suspect is that one window without a refusal ended the shedding; it now ends after a second without
 one. The overload also answered more than the "top", because 1,024 outstanding requests did not saturate
-the group. The scenario now uses 4,096. [Performance](../docs/performance.md#restarts) has the result.
+the group. The scenario now uses 4,096. [first-release.md](first-release.md#all-events-against-etcd) has the result.
 
 ## A collapse in the client
 

@@ -85,3 +85,17 @@ themselves only seconds old, so a warm group might differ.
 ## Left to try
 
 Linking the first downcall takes 60 ms, and so does the TOML parser. With TLS, the P-256 tables take 80 ms and much of C2's time, for a key share that peers never choose.
+
+## All runs beside 0.1.0
+
+A restarted follower's first 20 s, from `benchmarks/group-cost.py idle-start loaded-start`. The first three rows ran side by side on
+a busy VM, with health pings and shadow execution. The last three ran on part of an AMD EPYC VM, with a build that had neither.
+
+| | CPU seconds | 0.1.0 | Exec to proven, ms | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Idle, default settings. Target 1.5: **missed** | 2.4, 2.2, 2.2 | 3.1, 2.9, 3.0 | | |
+| Average load, default settings | 5.7, 6.0 | 7.3, 7.6 | | |
+| The same for the first member of a roll, which becomes the standby | 9.3, 10.9 | 6.4, 8.5 | | |
+| Idle | 1.5, 1.5, 1.6 | 2.1, 1.7, 1.7 | 466, 471, 508 | 755, 527, 558 |
+| Idle, with TLS | 2.5, 2.3, 2.4 | 3.7, 3.4, 3.1 | 796, 764, 786 | 1,333, 1,232, 1,088 |
+| Average load, on tmpfs | 4.2, 3.4, 3.7 | 4.8, 3.9, 4.1 | 478, 394, 391 | 491, 429, 473 |

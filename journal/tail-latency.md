@@ -104,7 +104,7 @@ unprivileged process cannot undo it. C2 runs at nice 10 for [another reason](sit
 
 ## Afterwards
 
-In the [comparison with etcd](../docs/performance.md#restarts), on another VM and with other changes of the same day, the faulty
+In the [comparison with etcd](first-release.md#all-events-against-etcd), on another VM and with other changes of the same day, the faulty
 rolling restart's write p99 fell from 10.3–11.9 to 8.2–10.4. The hot one's did not improve: 7.7–8.9 before, 8.3–9.6 after.
 The steady write p99 **rose** from 3.9–5.6 to 5.5–6.3, while etcd's fell from 4.3–5.2 to 3.9–4.2. The alternating runs above
 show no such rise, and the later C2 was suspected. All of that day's changes were then compared with ece5fd6, alternately on one idle VM. The

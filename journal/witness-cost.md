@@ -37,7 +37,7 @@ The witness process used 0.02 cores, 25 syncs a second and 60 MiB. Here it serve
 cluster about 50 share the process and its syncs.
 
 Later runs at e551402 on idle 8-vCPU VMs added restarts and a second witness; see
-[performance.md](../docs/performance.md#witnesses-and-exactly-once-writes). During a faulty rolling restart,
+[first-release.md](first-release.md#witnesses-and-exactly-once-writes). During a faulty rolling restart,
 the median write p99 was 12.1 ms without a witness, 16.1 with one and 19.8 with two, and the ranges did not
 overlap. That fits the quorum, since with one data member away a write waits for all four others or for the
 hedge delay, then a fixed 4 ms ([hedging.md](hedging.md)), but the cause was not isolated. Median top throughput was 11% lower with one witness or
