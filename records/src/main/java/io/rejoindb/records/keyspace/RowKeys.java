@@ -37,13 +37,16 @@ public final class RowKeys {
   }
 
   public static RowKey forRecord(int slot, byte[] key) {
-    return RowKey.of(
-        RowFamily.RECORD.allocateKey(Short.BYTES + key.length).putShort((short) slot).put(key));
+    byte[] bytes = new byte[RECORD_KEY_OFFSET + key.length];
+    System.arraycopy(key, 0, bytes, RECORD_KEY_OFFSET, key.length);
+    bytes[0] = RowFamily.RECORD.getPrefix();
+    BigEndian.putShort(bytes, 1, (short) slot);
+    return new RowKey(bytes);
   }
 
   /** Returns the slot of a record, a field or a chunked field. */
   public static int getSlot(RowKey key) {
-    return ByteBuffer.wrap(key.bytes()).getShort(1);
+    return BigEndian.getShort(key.bytes(), 1);
   }
 
   static boolean isWithinOneSlot(RowRange range) {
@@ -90,6 +93,6 @@ public final class RowKeys {
   }
 
   static long getExpiryTime(RowKey expiryKey) {
-    return ByteBuffer.wrap(expiryKey.bytes()).getLong(1);
+    return BigEndian.getLong(expiryKey.bytes(), 1);
   }
 }

@@ -25,6 +25,9 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   static final byte CHUNKED_STRING = 4;
   static final int HEADER_SIZE = 1 + 2 * Long.BYTES;
 
+  private static final int VERSION_OFFSET = 1;
+  private static final int EXPIRY_TIME_OFFSET = VERSION_OFFSET + Long.BYTES;
+
   StoredRecord(RowKey rowKey, byte[] row) {
     this(rowKey, row, null);
   }
@@ -47,12 +50,12 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   }
 
   public long getVersion() {
-    return ByteBuffer.wrap(row).getLong(1);
+    return BigEndian.getLong(row, VERSION_OFFSET);
   }
 
   /** Returns the time at which the record expires, in Unix milliseconds, or {@link #NO_EXPIRY}. */
   public long getExpiryTime() {
-    return ByteBuffer.wrap(row).getLong(1 + Long.BYTES);
+    return BigEndian.getLong(row, EXPIRY_TIME_OFFSET);
   }
 
   /** Returns the length of a string's value, or of a hash's body. */
@@ -105,11 +108,11 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   }
 
   long getValueId() {
-    return ByteBuffer.wrap(row).getLong(HEADER_SIZE);
+    return BigEndian.getLong(row, HEADER_SIZE);
   }
 
   long getLargeHashFieldCount() {
-    return ByteBuffer.wrap(row).getLong(HEADER_SIZE + Long.BYTES);
+    return BigEndian.getLong(row, HEADER_SIZE + Long.BYTES);
   }
 
   /** Returns the number of chunks that the fields of a large hash have. */
@@ -125,11 +128,11 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   }
 
   static byte[] encodeRow(byte encoding, long version, long expiryTime, byte[] body) {
-    return ByteBuffer.allocate(HEADER_SIZE + body.length)
-        .put(encoding)
-        .putLong(version)
-        .putLong(expiryTime)
-        .put(body)
-        .array();
+    byte[] row = new byte[HEADER_SIZE + body.length];
+    System.arraycopy(body, 0, row, HEADER_SIZE, body.length);
+    row[0] = encoding;
+    BigEndian.putLong(row, VERSION_OFFSET, version);
+    BigEndian.putLong(row, EXPIRY_TIME_OFFSET, expiryTime);
+    return row;
   }
 }

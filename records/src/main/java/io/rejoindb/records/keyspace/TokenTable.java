@@ -257,7 +257,7 @@ public final class TokenTable {
   }
 
   private static long getNumber(byte[] token) {
-    return ByteBuffer.wrap(token).getLong(NUMBER_OFFSET);
+    return BigEndian.getLong(token, NUMBER_OFFSET);
   }
 
   /** Returns the stream of a sequenced token, or null for any other token. */
@@ -267,9 +267,8 @@ public final class TokenTable {
         || token[NUMBER_OFFSET] < 0) {
       return null;
     }
-    ByteBuffer bytes = ByteBuffer.wrap(token);
-    long highBits = bytes.getLong(1);
-    long lowBits = bytes.getLong(1 + Long.BYTES);
+    long highBits = BigEndian.getLong(token, 1);
+    long lowBits = BigEndian.getLong(token, 1 + Long.BYTES);
     if (lastStream == null
         || lastStream.id.getMostSignificantBits() != highBits
         || lastStream.id.getLeastSignificantBits() != lowBits) {
@@ -284,7 +283,7 @@ public final class TokenTable {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();
           return new TokenStream(
-              id, ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), generation);
+              id, BigEndian.getLong(key, key.length - Long.BYTES), generation);
         }
       }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.storage.disk.NativeMemory;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,6 +32,10 @@ final class VersionRing {
 
   /** Covers the header and a usual key. The CPU's own prefetcher then follows the value. */
   private static final int PREFETCHED_BYTES = 3 * CACHE_LINE_BYTES;
+
+  /** Reads a byte array in the byte order of the chunks. */
+  private static final VarHandle NATIVE_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** Chunk number n is at n modulo the length. Chunks are allocated on demand, then reused. */
   private final ByteBuffer[] chunks;
@@ -66,7 +71,7 @@ final class VersionRing {
     int offset = getOffset(position);
     return chunk.getInt(offset + KEY_LENGTH_OFFSET) == key.length
         && offset + HEADER_SIZE + key.length <= CHUNK_BYTES
-        && chunk.slice(offset + HEADER_SIZE, key.length).equals(ByteBuffer.wrap(key))
+        && hasBytesAt(chunk, offset + HEADER_SIZE, key)
         && isStillValid(position);
   }
 
@@ -235,6 +240,20 @@ final class VersionRing {
     }
     chunks[(int) (nextChunkNumber % chunks.length)] = chunk;
     endPosition = nextChunkNumber++ * CHUNK_BYTES;
+  }
+
+  /** Unlike {@link ByteBuffer#equals}, this needs no slice and no wrapper. */
+  private static boolean hasBytesAt(ByteBuffer chunk, int offset, byte[] expected) {
+    int index = 0;
+    for (; index + Long.BYTES <= expected.length; index += Long.BYTES) {
+      if (chunk.getLong(offset + index) != (long) NATIVE_LONG.get(expected, index)) {
+        return false;
+      }
+    }
+    while (index < expected.length && chunk.get(offset + index) == expected[index]) {
+      index++;
+    }
+    return index == expected.length;
   }
 
   private boolean isStillValid(long position) {
