@@ -42,6 +42,7 @@ public class KeyspaceReader {
   private long streamedBytes;
   private @Nullable ReplyResources resources;
   private boolean isStreamingDisabled;
+  private @Nullable RowKey expectedRecordKey;
 
   ReadTime time;
 
@@ -64,6 +65,11 @@ public class KeyspaceReader {
     readBytes = 0;
     streamedBytes = 0;
     resources = replyResources;
+  }
+
+  /** Lets lookups of the key in {@code recordKey} reuse it, instead of computing the slot again. */
+  public final void setExpectedRecordKey(@Nullable RowKey recordKey) {
+    expectedRecordKey = recordKey;
   }
 
   /** Returns the size of the data that the current request has read, or roughly will stream. */
@@ -142,7 +148,7 @@ public class KeyspaceReader {
 
   /** Returns the record of {@code key}, or null if there is none. */
   public final @Nullable StoredRecord findRecord(byte[] key) {
-    StoredRecord record = findRecordToReplace(RowKeys.forRecord(key));
+    StoredRecord record = findRecordToReplace(getRecordKey(key));
     if (record == null) {
       return null;
     }
@@ -152,7 +158,7 @@ public class KeyspaceReader {
 
   /** Like {@link #findRecord}, for a caller that needs no value: it is not loaded or counted. */
   public final @Nullable StoredRecord peekRecord(byte[] key) {
-    return findRecordToReplace(RowKeys.forRecord(key));
+    return findRecordToReplace(getRecordKey(key));
   }
 
   /** Returns the version of {@code key}, or 0 if it does not exist. */
@@ -296,6 +302,12 @@ public class KeyspaceReader {
   final boolean isExpired(StoredRecord record) {
     long expiryTime = record.getExpiryTime();
     return expiryTime != StoredRecord.NO_EXPIRY && hasPassed(expiryTime);
+  }
+
+  private RowKey getRecordKey(byte[] key) {
+    return expectedRecordKey != null && RowKeys.isRecordOf(expectedRecordKey, key)
+        ? expectedRecordKey
+        : RowKeys.forRecord(key);
   }
 
   private boolean hasPassed(long expiryTime) {

@@ -5,6 +5,7 @@ import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.HashSlots;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The keys of rows. All integers are big-endian.
@@ -42,6 +43,11 @@ public final class RowKeys {
     bytes[0] = RowFamily.RECORD.getPrefix();
     BigEndian.putShort(bytes, 1, (short) slot);
     return new RowKey(bytes);
+  }
+
+  static boolean isRecordOf(RowKey recordKey, byte[] key) {
+    byte[] bytes = recordKey.bytes();
+    return Arrays.equals(bytes, RECORD_KEY_OFFSET, bytes.length, key, 0, key.length);
   }
 
   /** Returns the slot of a record, a field or a chunked field. */

@@ -48,11 +48,15 @@ final class ReadBatch extends RequestBatch {
     int index = completedCount;
     ReadTurn.NextStep nextStep = ReadTurn.NextStep.LOOP;
     KeyspaceReader keyspace = new KeyspaceReader(cachedRows, time, ownershipCache);
+    List<RowKey> keys = List.of();
     try {
       for (; index < requests.size() && !isTurnOver(cachedRows); index++) {
-        if ((index - completedCount) % PREFETCH_COUNT == 0) {
-          prefetchRecords(cachedRows, index);
+        int prefetchIndex = (index - completedCount) % PREFETCH_COUNT;
+        if (prefetchIndex == 0) {
+          keys = prefetchRecords(cachedRows, index);
         }
+        // After a request without a key, the expected key is another request's, and is not used.
+        keyspace.setExpectedRecordKey(prefetchIndex < keys.size() ? keys.get(prefetchIndex) : null);
         cachedRows.limitWork(maxRequestWorkBytes);
         requests.get(index).execute(keyspace);
       }
@@ -85,10 +89,11 @@ final class ReadBatch extends RequestBatch {
     moveRequests(slot, completedCount, target);
   }
 
-  private void prefetchRecords(MeteredRows cachedRows, int startIndex) {
+  /** Returns the keys of the prefetched records. */
+  private List<RowKey> prefetchRecords(MeteredRows cachedRows, int startIndex) {
     int count = Math.min(PREFETCH_COUNT, requests.size() - startIndex);
     if (count < MIN_PREFETCH_COUNT) {
-      return;
+      return List.of();
     }
     List<RowKey> keys = new ArrayList<>(count);
     for (int index = startIndex; index < startIndex + count; index++) {
@@ -98,5 +103,6 @@ final class ReadBatch extends RequestBatch {
       }
     }
     cachedRows.prefetchRows(keys);
+    return keys;
   }
 }
