@@ -282,8 +282,7 @@ public final class TokenTable {
       try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();
-          return new TokenStream(
-              id, BigEndian.getLong(key, key.length - Long.BYTES), generation);
+          return new TokenStream(id, BigEndian.getLong(key, key.length - Long.BYTES), generation);
         }
       }
     }
