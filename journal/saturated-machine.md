@@ -68,3 +68,8 @@ The signal is the run-queue time in `/proc/thread-self/schedstat`. It misses tim
 
 0.1.0 ran a synthetic leader in every process after its start, so any successor was compiled. That is the likeliest reason why it still does better here;
 it was not tested. The slowest writes follow handovers. A JDK whose AOT cache holds compiled code would remove most of the compilers' share.
+
+At full size the roll's logs still had the word "degraded" 21 times, so the scaled threshold does not stop every such change of leader.
+
+With 60 groups on 32 cores, both builds answered only 8,400 to 8,900 of 46,500 requests/s, which is fewer than 15 groups on 8 cores. The generator sends from one thread,
+which gets the same share of a CPU as each of several hundred others. It may be the limit, and was not measured. Check that first.
