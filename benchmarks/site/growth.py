@@ -12,7 +12,8 @@ from slice_bundle import SCRIPTS
 
 
 def execute_runs(options):
-    if len(options.added_servers) != len(options.servers) or options.groups < 3:
+    needs_added_servers = options.added_servers or set(options.runs) != {"skew"}
+    if (needs_added_servers and len(options.added_servers) != len(options.servers)) or options.groups < 3:
         raise SystemExit("expected as many --added-servers as the bundle has servers, and at least 3 groups")
     if options.at < time.time():
         raise SystemExit(f"--at must be after the present time, {time.time():.0f}, but is {options.at}")
@@ -28,7 +29,7 @@ run = commands.add_parser("run", help="Execute this machine's share. Only --host
 run.set_defaults(action=execute_runs)
 run.add_argument("runs", nargs="+", choices=RUN_TYPES)
 run.add_argument("--host", required=True, help="this machine")
-run.add_argument("--added-servers", nargs="+", required=True, metavar="HOST")
+run.add_argument("--added-servers", nargs="+", default=[], metavar="HOST", help="skew needs none")
 run.add_argument("--at", type=float, required=True, help="the start, in seconds since the epoch")
 run.add_argument("--work-directory", type=Path, required=True)
 run.add_argument("--output-directory", type=Path, required=True)

@@ -60,7 +60,7 @@ def describe_run(options, label, files):
     measurement_files = [file.with_suffix(".measurements") for file in generator_files]
     load, writes = merge_measurements(merge_options, label, measurement_files, results.values(), switches)
     report = {"run": label, "errors": [f"{host}: {error}" for host in results for error in results[host]["errors"]]}
-    if len(results) != 2 * len(options.servers) + len(options.generators):
+    if len(results) != len(options.servers + result["added_servers"] + options.generators):
         report["errors"].append(f"only {sorted(results)} have a result")
     report |= {field: load.get(field) for field in ("failed_request_count", "violation_count", "write_max_ms")}
     if switches:

@@ -34,7 +34,7 @@ class GrowthRun:
         self.work_directory = options.work_directory.resolve() / label / self.host
         self.output_directory = options.output_directory.resolve() / label
         self.is_coordinator = self.host == options.generators[0]
-        self.result = {"host": self.host, "errors": []}
+        self.result = {"host": self.host, "errors": [], "added_servers": options.added_servers}
         self.machine = self.create_machine()
 
     def create_machine(self):
@@ -43,7 +43,7 @@ class GrowthRun:
         addresses = read_addresses(directory / "addresses")
         witness_count = sum(parse_name(name)[1] is None for name in addresses)
         with open(directory / "addresses", "a") as file:
-            for name, (host, port) in addresses.items():
+            for name, (host, port) in addresses.items() if options.added_servers else ():
                 _, group, index = parse_name(name)
                 suffix = f"witness-{index + witness_count}" if group is None else f"{group + options.groups}-{index}"
                 print(f"orders-{suffix} {options.added_servers[options.servers.index(host)]}:{port}", file=file)
@@ -161,7 +161,7 @@ class SkewRun(GrowthRun):
         self.result.update(phase_seconds=self.options.phase, rebalanced_time=time.time())
 
     def add_groups(self):
-        """The added servers stay idle."""
+        """This run adds none."""
 
 
 class DoublingRun(SkewRun):

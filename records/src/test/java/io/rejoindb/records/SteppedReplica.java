@@ -62,6 +62,9 @@ final class SteppedReplica implements ServingPort, Workers {
   /** The entries up to this index cannot be queried. */
   int compactedIndex;
 
+  /** Whether a query ends at its byte limit, and not after a random number of entries. */
+  boolean usesQueryByteLimit;
+
   double missRate;
   long clockSkewMillis;
   boolean isCommitHeld;
@@ -238,11 +241,22 @@ final class SteppedReplica implements ServingPort, Workers {
     } else if (index < compactedIndex) {
       callback.accept(EntryQueryResult.Failure.COMPACTED);
     } else {
-      int endIndex = Math.min(log.size(), index + 1 + random.nextInt(40));
+      int endIndex =
+          usesQueryByteLimit
+              ? findEndIndex(index, query.maxByteCount())
+              : Math.min(log.size(), index + 1 + random.nextInt(40));
       callback.accept(
           new EntryQueryResult.Entries(
               after, List.copyOf(log.subList(index, endIndex)), new LogIndex(log.size())));
     }
+  }
+
+  private int findEndIndex(int startIndex, int maxByteCount) {
+    int index = startIndex;
+    for (long byteCount = 0; index < log.size() && byteCount < maxByteCount; index++) {
+      byteCount += log.get(index).payload().length;
+    }
+    return index;
   }
 
   private void commitEntry() {

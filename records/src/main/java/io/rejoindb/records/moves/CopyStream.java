@@ -1,6 +1,7 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQuery;
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends consecutive batches of one move from the target's position on, until one of them fails. */
 final class CopyStream {
-  private static final int MAX_ENTRY_BYTES = 1 << 20;
-
   /** The exporter. It is not called after {@link #close}. */
   interface Listener {
     void onCopied(long sizeBytes);
@@ -31,6 +30,7 @@ final class CopyStream {
   private final SlotMove move;
   private final Listener listener;
   private final CopyWindow window = new CopyWindow();
+  private final CopyCredit credit;
   private @Nullable CopyPosition position;
   private LogIndex freezeIndex = LogIndex.ZERO;
   private int freezeNumber;
@@ -45,6 +45,7 @@ final class CopyStream {
     this.move = move;
     this.position = position;
     this.listener = listener;
+    credit = new CopyCredit(context.writer.createWriteCredit());
   }
 
   /** Ends the stream at or after {@code index}, from which on the slots do not change. */
@@ -55,6 +56,7 @@ final class CopyStream {
 
   void close() {
     isClosed = true;
+    credit.cancel();
   }
 
   void readNextBatch() {
@@ -67,8 +69,8 @@ final class CopyStream {
     CopyPosition from = position;
     EntryQuery query =
         from == null
-            ? new EntryQuery(context.getHistory(), null, MAX_ENTRY_BYTES, 0)
-            : new EntryQuery(from.history(), from.logPosition(), MAX_ENTRY_BYTES, 0);
+            ? new EntryQuery(context.getHistory(), null, CopyCredit.MAX_BATCH_LOG_BYTES, 0)
+            : new EntryQuery(from.history(), from.logPosition(), CopyCredit.MAX_BATCH_LOG_BYTES, 0);
     context.writer.queryEntries(
         query,
         result -> {
@@ -91,6 +93,10 @@ final class CopyStream {
     boolean hasAllEntries = lastIndex.isAtLeast(entries.commitIndex());
     // Changes go first, or the position could fall out of the log.
     boolean advancesScan = hasAllEntries && (from == null || !from.isScanComplete());
+    long logBytes =
+        entries.entries().stream()
+            .mapToLong(entry -> entry instanceof DataEntry data ? data.payload().length : 0)
+            .sum();
     HistoryId history = context.getHistory();
     context.writer.readSnapshot(
         advancesScan ? lastIndex : LogIndex.ZERO,
@@ -100,12 +106,12 @@ final class CopyStream {
         batch -> {
           if (!isClosed) {
             isCaughtUp = hasAllEntries && batch.end().isScanComplete();
-            sendBatch(batch, startNanos);
+            sendBatch(batch, logBytes, hasAllEntries, startNanos);
           }
         });
   }
 
-  private void sendBatch(RowBatch batch, long startNanos) {
+  private void sendBatch(RowBatch batch, long logBytes, boolean hasAllEntries, long startNanos) {
     CopyPosition end = batch.end();
     hasSentLastBatch =
         freezeNumber > 0
@@ -131,6 +137,11 @@ final class CopyStream {
           }
           long nowNanos = context.writer.getNanos();
           window.removeBatch(sizeBytes, nowNanos - sendNanos);
+          if (hasSentLastBatch) {
+            credit.cancel();
+          } else {
+            credit.recordAcknowledgement(logBytes, hasAllEntries, nowNanos - startNanos);
+          }
           listener.onCopied(sizeBytes);
           if (state.readyFreezeNumber() > 0) {
             listener.onReady(state);

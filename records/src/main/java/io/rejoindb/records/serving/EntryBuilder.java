@@ -93,6 +93,9 @@ final class EntryBuilder {
   }
 
   private boolean runTurns(Proposal proposal, long nowNanos) {
+    if (window.throttle.checkExhausted(nowNanos)) {
+      return runOnlyTasks(proposal, nowNanos);
+    }
     long endBytes = state.meter().getWorkBytes() + MAX_ENTRY_WORK_BYTES;
     while (scheduler.hasReadyQueue() && state.meter().getWorkBytes() < endBytes) {
       turns.runTurn(scheduler.beginTurn(), proposal, nowNanos, false);
@@ -105,6 +108,18 @@ final class EntryBuilder {
       }
     }
     return scheduler.hasReadyQueue() || (stager.hasChunk() && stager.isWindowOpen());
+  }
+
+  /** Imports must not wait, or two groups that export to each other would block each other. */
+  private boolean runOnlyTasks(Proposal proposal, long nowNanos) {
+    boolean hasRunTurn = false;
+    for (WriteQueue queue : scheduler.listTaskQueues()) {
+      if (scheduler.tryBeginTurn(queue)) {
+        turns.runTurn(queue, proposal, nowNanos, false);
+        hasRunTurn = true;
+      }
+    }
+    return hasRunTurn;
   }
 
   /** The holder of a lock cannot run either, so the sweeper must not wait for it. */

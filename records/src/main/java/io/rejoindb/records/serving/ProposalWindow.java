@@ -25,6 +25,8 @@ final class ProposalWindow {
   /** The most applied changes that the overlay keeps for the sake of slow fetches. */
   private static final long MAX_RETAINED_BYTES = 8 << 20;
 
+  final WriteThrottle throttle;
+
   private final SessionContext context;
   private final RowOverlay overlay;
   private final Runnable onProgress;
@@ -40,7 +42,8 @@ final class ProposalWindow {
   /**
    * Creates an empty window.
    *
-   * @param onProgress runs on the loop after a commit, and after an apply that was asked for
+   * @param onProgress runs on the loop after a commit, after an apply that was asked for, and when
+   *     the throttle may have ended
    * @param onRejected runs on the core's thread if an entry may not have committed
    */
   ProposalWindow(
@@ -49,6 +52,7 @@ final class ProposalWindow {
     this.overlay = overlay;
     this.onProgress = onProgress;
     this.onRejected = onRejected;
+    throttle = new WriteThrottle(context.writerLoop(), onProgress);
   }
 
   boolean hasCapacity() {
@@ -79,6 +83,7 @@ final class ProposalWindow {
     }
     long startBytes = overlay.getSealedBytes();
     byte[] payload = keyspace.sealEntry();
+    throttle.recordEntry(payload.length);
     proposal.sizeBytes = overlay.getSealedBytes() - startBytes;
     unappliedBytes += proposal.sizeBytes;
     uncommittedCount++;

@@ -18,6 +18,7 @@ final class WriteScheduler {
   private static final long MAX_UNAPPLIED_WORK_BYTES = 4 << 20;
 
   private final SequencedSet<WriteQueue> nonEmptyQueues = new LinkedHashSet<>();
+  private final SequencedSet<WriteQueue> nonEmptyTaskQueues = new LinkedHashSet<>();
   private final SequencedSet<WriteQueue> newQueues = new LinkedHashSet<>();
   private final SequencedSet<WriteQueue> backloggedQueues = new LinkedHashSet<>();
   private final Set<WriteQueue> throttledQueues = new HashSet<>();
@@ -32,7 +33,9 @@ final class WriteScheduler {
   void addRequests(WriteQueue queue, List<Request> requests, long nowNanos) {
     queue.addBatch(requests, nowNanos);
     if (nonEmptyQueues.add(queue)) {
-
+      if (queue.listener == null) {
+        nonEmptyTaskQueues.add(queue);
+      }
       if (!tryThrottleQueue(queue)) {
         addReadyQueue(queue);
       }
@@ -81,6 +84,7 @@ final class WriteScheduler {
   boolean endTurn(WriteQueue queue) {
     if (queue.isEmpty()) {
       nonEmptyQueues.remove(queue);
+      nonEmptyTaskQueues.remove(queue);
       return false;
     }
     return !tryThrottleQueue(queue) && backloggedQueues.add(queue);
@@ -92,6 +96,11 @@ final class WriteScheduler {
       backloggedQueues.add(queue);
       onReady.run();
     }
+  }
+
+  /** Returns the non-empty queues that belong to no connection. */
+  List<WriteQueue> listTaskQueues() {
+    return List.copyOf(nonEmptyTaskQueues);
   }
 
   List<WriteQueue> listNonEmptyQueues() {

@@ -90,6 +90,10 @@ public final class WriterHandle {
     return new TaskQueue();
   }
 
+  public WriteThrottle.Credit createWriteCredit() {
+    return builder.window.throttle.createCredit();
+  }
+
   public void execute(Runnable task) {
     context.writerLoop().execute(() -> runCallback(task));
   }
