@@ -42,7 +42,7 @@ a running one answered 23 and failed 17, and a new one failed all, with `WRONGGR
 The two generators probably limit the runs with 80% reads: one group alone gave as much as six. A closed loop also runs at the pace of its
 slowest group, and a roll always has one with a cold leader. Neither was isolated, so a factor of 1.8 is neither shown nor refuted.
 
-## A move does not catch up with a source that writes at full speed
+## A move did not catch up with a source that writes at full speed
 
 The copy reads 1 MiB of log per batch, one batch at a time. Two groups of three on one 32-core VM, at 200,000 writes/s of 1 KiB, moving a third
 of the source's slots, two alternating runs of 22 s each:
@@ -53,7 +53,26 @@ of the source's slots, two alternating runs of 22 s each:
 | 8 MiB | 611, 433 | No |
 
 The larger batch was not kept: it is no fix, and 32 exports could hold 256 MiB. The source must slow its writes while a copy loses ground, as it does for a
-[lagging follower](follower-lag.md). That is not built.
+[lagging follower](follower-lag.md).
+
+Each acknowledged batch now gives the source a credit of log bytes: 1 MiB if it reached the end of the log, and otherwise half of what it covered.
+These were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Delaying commits, as for a follower | It also delays imports, aborts and the freeze. Two groups that export to each other would wait for each other. |
+| Throttling only while the copy is behind | The scan advances only in a batch that reaches the end, and each of those would be followed by a backlog at full speed. |
+| A fraction of the covered bytes for every batch | It would shrink the last batches, but drain the credit at any load, so it needs a minimum rate. |
+| A fixed timeout | A short one lets a source outrun a slow target. A long one stalls it when the target fails. |
+
+The same move of 10 MiB, one run each, while other jobs saturated the VM:
+
+| Build | Move | Writes/s before and during it | Slowest write during it, ms |
+| --- | --- | --- | --- |
+| Without the credit | Unfinished when the load ended, after 18 s and over 179 MiB | 177,000 and 100,000 to 119,000 | 263 |
+| With it | 12 s, frozen for 29 ms | 71,000 and 19,000 | 582 |
+
+No request failed. A target that needs over 0.4 s for every batch still prevents the freeze.
 
 ## Gossip without moved slots
 
