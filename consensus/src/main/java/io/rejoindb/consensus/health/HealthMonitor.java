@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which data members are <em>degraded</em>: as the leader they would be over twice as slow
- * as the median of the others, and slower by a margin. If all are slow, none is degraded.
+ * as the median of the others, plus a margin. If all are slow, none is degraded.
  */
 public final class HealthMonitor {
   /** The margin is this part of the election timeout: 5 ms by default. */
@@ -66,7 +66,7 @@ public final class HealthMonitor {
 
   /** Returns the highest latency that still counts as similar to {@code baseline}. */
   static long computeThreshold(long baseline, Timing timing) {
-    return baseline + Math.max(baseline, timing.electionTimeout() / MARGIN_DIVISOR);
+    return 2 * baseline + timing.electionTimeout() / MARGIN_DIVISOR;
   }
 
   public boolean isDegraded(@Nullable Peer peer) {

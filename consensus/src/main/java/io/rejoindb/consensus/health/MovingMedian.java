@@ -2,14 +2,11 @@ package io.rejoindb.consensus.health;
 
 import java.util.Arrays;
 
-/**
- * The median of the last five samples, which one pause does not move. Missing ones count as the
- * lowest so far: as zeros they would make a new process look quicker than the leader.
- */
+/** The median of the last five samples, which start as zeros. One pause does not move it. */
 final class MovingMedian {
   private final ProbeSchedule schedule;
   private final long[] samples = new long[5];
-  private long sampleCount;
+  private int nextIndex;
   private long median;
 
   MovingMedian(ProbeSchedule schedule) {
@@ -18,12 +15,8 @@ final class MovingMedian {
 
   void addSample(long sample) {
     schedule.recordSample(sample, median);
-    int index = (int) (sampleCount++ % samples.length);
-    if (sampleCount <= samples.length) {
-      Arrays.fill(
-          samples, index, samples.length, index == 0 ? sample : Math.min(sample, samples[index]));
-    }
-    samples[index] = sample;
+    samples[nextIndex] = sample;
+    nextIndex = (nextIndex + 1) % samples.length;
     median = computeLowerMedian(samples.clone());
   }
 

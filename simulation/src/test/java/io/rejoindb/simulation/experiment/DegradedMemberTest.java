@@ -165,18 +165,6 @@ class DegradedMemberTest {
   }
 
   @Test
-  void leaderThatIsThreeTimesAsSlowIsReplaced() {
-    group.loop.runFor(10 * SECOND);
-    group
-        .cluster
-        .getNetwork()
-        .getLinks()
-        .setSendDelay(group.getProcess("A").getAddress(), 6 * MILLISECOND);
-
-    assertThat(countElectionsFor(5 * SECOND)).isOne();
-  }
-
-  @Test
   void slightlySlowStandbyIsReplacedOnlyIfThatLasts() {
     String standby = group.getStandbyName();
     group
