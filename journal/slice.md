@@ -135,6 +135,6 @@ A third set of VMs. Since bbaa5cf, the standby also warms up its core, and a new
 - In runs 1 and 2 it was the same server. Its four groups had a p99 of 23 to 29 ms in RejoinDB, and 240 to 281 ms in etcd, whose clients use every member.
 - One of the 63 leader changes had no restart as its cause, against 5 of 45 with bbaa5cf. The median handover did not change, and the worst was no better.
 
-## Not measured
+## Later runs
 
-The random order, `orders` and TLS have run only on loopback. The slice has no option for a large data set, or for stock clients.
+[roll-tail.md](roll-tail.md) continues with a fourth set of VMs, the variants and the faults.
