@@ -95,6 +95,7 @@ its time; [the manual](../README.md#documentation) describes today's.
 - [core-thread](core-thread.md): What runs on the core's thread
 - [tail-latency](tail-latency.md): Tail latency, request by request
 - [slice](slice.md): Rolling restarts beside etcd and MongoDB
+- [roll-tail](roll-tail.md): The slowest writes of a rolling restart
 - [saturated-machine](saturated-machine.md): Many groups on a saturated machine
 - [dense-site](dense-site.md): A whole site on one machine
 - [full-size-run](full-size-run.md): 2,000 replicas on separate machines

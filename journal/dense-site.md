@@ -22,3 +22,25 @@ groups had been 25,031 threads. The script now allows 130 for a group, which adm
 
 A replica used 14 millicores at 2 writes/s and 8 reads/s per group. In a small run on a busy machine, 72% of that time was the
 core thread's, in 33 wake-ups a second. The cold restart took time in proportion to the processes, about 0.2 s for each group.
+
+## Usage on separate machines
+
+| Mean per replica on 2-vCPU VMs (earlier builds), at 150 writes/s and 625 reads/s per group | 21 groups | 400 groups |
+| --- | --- | --- |
+| Cores | 0.20 | 0.20 |
+| Memory, MiB | 113 | 122 |
+| Median sockets | 14 | 14 |
+| Gossip, bytes/s | 281 | 283 |
+
+Each change of leader reaches every replica: at 1.5 changes a second in the site, gossip was 2,100 bytes/s.
+
+## The cold restart on one machine
+
+| Groups (processes) | 10 (51) | 50 (251) | 200 (1,004) |
+| --- | --- | --- | --- |
+| Write and read p99, ms | 7.1, 4.2 | 9.1, 4.6 | 35, 25 |
+| Restart until the median and the last group write again, s | 2.1, 2.2 | 8.9, 9.7 | 39, 48 |
+| Groups that used one, two and three terms | 8, 2, 0 | 48, 2, 0 | 167, 29, 4 |
+| Leader moves after the restart | 1 | 2 | 10 |
+| Most leaders on an address afterwards | 1 | 5 | 17 |
+| Violations | 0 | 0 | 0 |

@@ -104,3 +104,16 @@ and a [new balancer](leader-balancing.md). The machines also had a third core, s
 
 - More cores on each machine, or a network that costs none, which would separate RejoinDB's tail from the machines'.
 - Less CPU per start and per new leader: ahead-of-time compiled code would remove most of it.
+
+## Cores in the second run
+
+| | Full load | For each group | Twice the load |
+| --- | --- | --- | --- |
+| Replicas and witnesses | 422 | 1.06 | 477 |
+| With the tunnels and the kernel, of 1,685 | 853 | 2.1 | 956 |
+
+That was within two minutes of the rolling restart, and so includes compilation. **1,685 vCPUs carry twice the peak, and
+restarts at the peak, without a failed request; 1,230 did not, with an earlier build.** No size that was tried met the latency targets
+at the full load.
+
+The second of two power losses came during recovery in the first run and in a rehearsal with 18 groups, and no write was lost.
