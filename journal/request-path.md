@@ -142,3 +142,40 @@ interpreted its request path while C1 was saturated.
 
 On an idle 32-vCPU VM, with one generator for both, the p99 of 20 s is now 5.7, 5.4 and 6.0 ms against 4.6, 5.5 and 4.9. On 8 vCPUs of a contended host it
 was still 44, 33 and 39 against 26, 23 and 12: replication starts cold, and so do the worker loops.
+
+## Allocation
+
+A cached read allocated 18% more than in 0.1.0, which was a suspect for its higher CPU time. Allocation is now back at that of 0.1.0, but **no gain
+in rate or CPU time was measurable**.
+
+The builds ran alternately on an idle AMD EPYC VM with 8 vCPUs, on tmpfs, with the `bench` command above and 100,000 keys. Reads had 6 s of warm-up and
+lasted 5 s; writes had 5 and 4 s. No request failed; the histories were not checked. Bytes are the leader's heap allocation, estimated from one sampled
+profile each: the 1,056 bytes of one row, divided by their share of the samples.
+
+| Build | Bytes per read | Thousand reads/s | CPU µs per read |
+| --- | --- | --- | --- |
+| 0.1.0 | 1,640 | 323, 546, 535, 311 | 4.3, 4.7, 4.7, 4.4 |
+| Before (886b2f02) | 1,930 | 697, 670, 644, 578 | 4.0, 4.2, 4.2, 4.7 |
+| No `ByteBuffer` around keys, record headers and tokens | 1,660 | 663, 640, 646, 679 | 4.3, 4.4, 4.4, 4.2 |
+| Also, the lookup reuses the prefetched row key | 1,580 | 656, 610, 635, 684 | 4.4, 4.4, 4.5, 4.1 |
+
+| Build | Bytes per write | Thousand writes/s | CPU µs per write |
+| --- | --- | --- | --- |
+| 0.1.0 | 6,500 | 66, 54, 63 | 103, 128, 110 |
+| Before | 7,400 | 56, 67, 81 | 124, 102, 84 |
+| After; only the first change affects writes | 6,700 | 69, 62, 72 | 100, 114, 93 |
+
+The read regression of 32 vCPUs does not appear on 8, even before the changes. It was not measured again on 32.
+
+The first guesses were wrong. Reservations and reply resources are 100 bytes of a read, and a reply of 1 KiB uses them. Neither ownership checks nor
+statistics had a method with 1% of the leader's CPU samples. The largest costs are `writev` (16%), the copy from the row cache (7 to 9%), the prefetch's
+cache misses (5 to 7%) and sending confirmations (5 to 7%).
+
+The copies of the value remain. None of these removals was built:
+
+| Copy | Share of allocation | What its removal needs |
+| --- | --- | --- |
+| Read: row cache to heap | 67% | The cache validates after copying, and a reply may wait for earlier ones. Encoding from the cache needs an output buffer at execution. Reused arrays would turn one stale reference into a wrong answer. |
+| Write: the argument, the row and the log entry | 47% | Rows that are slices of another array, in every reader |
+| Write: the replaced row | 16% | A lookup of only the header and length, in the cache and the overlay |
+| Write: RocksDB's batch | 12% | A batch that is built without an intermediate array |
