@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.state.WriteLoadMeter;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class LeaderHealth {
   private final Timers timers;
   private final Timing timing;
   private final LeaderContact leaderContact;
+  private final WriteLoadMeter writeLoad;
   private final HealthMonitor monitor;
   private final Map<Peer, Long> replacementTimes = new HashMap<>();
 
@@ -53,10 +55,12 @@ public final class LeaderHealth {
   private long exceededSinceTime = Timers.NEVER;
   private long recoveredSinceTime = Timers.NEVER;
 
-  public LeaderHealth(Timers timers, LeaderContact leaderContact, HealthMonitor monitor) {
+  public LeaderHealth(
+      Timers timers, LeaderContact leaderContact, WriteLoadMeter writeLoad, HealthMonitor monitor) {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.leaderContact = leaderContact;
+    this.writeLoad = writeLoad;
     this.monitor = monitor;
   }
 
@@ -141,11 +145,12 @@ public final class LeaderHealth {
     }
   }
 
-  /** A new leader's compilers slow it for a while, as they would slow its successor. */
+  /** A hot group's load and a new leader's compilers would slow the successor too. */
   private long computeTolerance(Peer current) {
-    return timers.isDue(warmUpEndTime) || exceededSinceTime != Timers.NEVER
-        ? toleratedLatency
-        : Math.max(toleratedLatency, 2 * monitor.computeThresholdFor(current));
+    boolean isWarmingUp = !timers.isDue(warmUpEndTime) && exceededSinceTime == Timers.NEVER;
+    return isWarmingUp || writeLoad.isHot()
+        ? Math.max(toleratedLatency, 2 * monitor.computeThresholdFor(current))
+        : toleratedLatency;
   }
 
   private void evaluateReplacement(Peer former) {

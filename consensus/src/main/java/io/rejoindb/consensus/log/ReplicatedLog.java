@@ -32,6 +32,7 @@ public final class ReplicatedLog implements LogView {
   private TermIndex terms;
   private LogIndex durableIndex;
   private LogIndex commitIndex;
+  private long appendedByteCount;
 
   /** Counts truncations and installs, which void the completion of earlier appends. */
   private long rewriteCount;
@@ -146,6 +147,7 @@ public final class ReplicatedLog implements LogView {
     for (LogEntry entry : entries) {
       terms.append(entry.position());
       cache.add(entry);
+      appendedByteCount += entry.estimateByteCount();
       if (entry instanceof MembershipEntry membership) {
         memberships.add(membership);
         timers.requestTick();
@@ -162,6 +164,13 @@ public final class ReplicatedLog implements LogView {
                 durableIndex = advanceIndex(durableIndex, lastIndex);
               }
             }));
+  }
+
+  /** Returns the size of the entries that were appended since the previous call. */
+  public long takeAppendedByteCount() {
+    long byteCount = appendedByteCount;
+    appendedByteCount = 0;
+    return byteCount;
   }
 
   /** An election starts its term with a data entry, and a recovery with a membership. */

@@ -89,7 +89,7 @@ public final class DataMember implements MemberBehavior {
             state.getWrites(),
             prober,
             probeSchedule);
-    leaderHealth = new LeaderHealth(timers, shared.leaderContact(), health);
+    leaderHealth = new LeaderHealth(timers, shared.leaderContact(), shared.writeLoad(), health);
     leadership =
         new Leadership(
             state,
@@ -208,6 +208,7 @@ public final class DataMember implements MemberBehavior {
   public void tick() {
     activation.completeActivation();
     log.pruneMemberships();
+    measureWriteLoad();
 
     imageFetcher.tick();
     peerLogs.tick();
@@ -221,6 +222,14 @@ public final class DataMember implements MemberBehavior {
     leadership.tick();
     leadership.abandonStalledRecovery(coordinator::canRecover);
     applier.flush();
+  }
+
+  /** The entries with which a restarted member catches up are not the group's current load. */
+  private void measureWriteLoad() {
+    long byteCount = log.takeAppendedByteCount();
+    if (admissionState.isProven()) {
+      shared.writeLoad().recordAppendedBytes(byteCount);
+    }
   }
 
   @Override

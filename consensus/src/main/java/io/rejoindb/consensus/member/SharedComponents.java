@@ -12,12 +12,14 @@ import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.SilenceTimeout;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.state.WriteLoadMeter;
 
 /** What this package assembles a core from. Each part gets only the components that it uses. */
 record SharedComponents(
     ReplicaState state,
     Timers timers,
     PeerTable peers,
+    WriteLoadMeter writeLoad,
     SilenceTimeout silenceTimeout,
     LeaderContact leaderContact,
     Messenger messenger,
@@ -32,7 +34,8 @@ record SharedComponents(
       long hostTime) {
     Timers timers = new Timers(timing, ports.random(), hostTime);
     PeerTable peers = new PeerTable(timers, timing);
-    SilenceTimeout silenceTimeout = new SilenceTimeout(timers, timing);
+    WriteLoadMeter writeLoad = new WriteLoadMeter(timers);
+    SilenceTimeout silenceTimeout = new SilenceTimeout(timers, timing, writeLoad);
     LeaderContact leaderContact = new LeaderContact(identity.self(), timers, silenceTimeout);
     ReplicaState state =
         new ReplicaState(
@@ -41,6 +44,7 @@ record SharedComponents(
         state,
         timers,
         peers,
+        writeLoad,
         silenceTimeout,
         leaderContact,
         new Messenger(state, peers, ports.network()),

@@ -19,14 +19,16 @@ public final class SilenceTimeout {
 
   private final Timers timers;
   private final Timing timing;
+  private final WriteLoadMeter writeLoad;
   private long raisedStandbyTimeout;
   private long raiseEndTime = Timers.MIN_TIME;
   private long extendedTimeout;
   private long extensionEndTime = Timers.MIN_TIME;
 
-  public SilenceTimeout(Timers timers, Timing timing) {
+  public SilenceTimeout(Timers timers, Timing timing, WriteLoadMeter writeLoad) {
     this.timers = timers;
     this.timing = timing;
+    this.writeLoad = writeLoad;
   }
 
   public long getNanos() {
@@ -44,7 +46,7 @@ public final class SilenceTimeout {
 
   /** Returns the silence after which the standby, which gets twice the heartbeats, campaigns. */
   long getStandbyNanos() {
-    if (isExtended() || timers.isStarved()) {
+    if (isExtended() || timers.isStarved() || writeLoad.isHot()) {
       return getNanos();
     }
     long raisedTimeout = timers.isDue(raiseEndTime) ? 0 : raisedStandbyTimeout;

@@ -37,6 +37,7 @@ final class LoadedGroup implements Observer {
   private final List<Long> latencies = new ArrayList<>();
   private CoreHost leader;
   private ServingSession session;
+  private int paddingByteCount;
 
   LoadedGroup(int seed) {
     HealthyGroup healthy = HealthyGroup.create(5L * seed, 1, Timing.DEFAULT, 4_270 * MICROSECOND);
@@ -52,6 +53,11 @@ final class LoadedGroup implements Observer {
     cluster.addObserver(this);
     sendWrites();
     loop.runFor(SECOND + cluster.getEnvironment().random().nextLong(SECOND));
+  }
+
+  /** Adds {@code byteCount} bytes to every later write. */
+  void setWritePadding(int byteCount) {
+    paddingByteCount = byteCount;
   }
 
   ReplicaProcess getProcess(String name) {
@@ -122,6 +128,6 @@ final class LoadedGroup implements Observer {
   }
 
   private void submitWrite(long startTime) {
-    startTimes.put(cluster.submitWrite(leader, session, 0), startTime);
+    startTimes.put(cluster.submitWrite(leader, session, paddingByteCount), startTime);
   }
 }
