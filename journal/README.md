@@ -23,6 +23,7 @@ its time; [the manual](../README.md#documentation) describes today's.
 - [leader-warm-up](leader-warm-up.md): The synthetic warm-up, since replaced
 - [forwarding](forwarding.md): Forwarding requests after a handover
 - [leader-health](leader-health.md): Replacing slow and silent leaders
+- [hot-groups](hot-groups.md): Needless leader changes under heavy writes
 - [contended-machines](contended-machines.md): CPU steal as a signal, since replaced
 - [leader-balancing](leader-balancing.md): Spreading leaders without a central service
 - [needless-elections](needless-elections.md): Elections on a busy machine
