@@ -87,3 +87,12 @@ The first version used 0.27 cores, and its threads in the leader 0.09, beside th
 a backup: each 512 KiB waited for a round trip and a confirmation. Replies now grow to 4 MiB, which gave 29 MB/s. That still fell behind, on a link
 on which `backup` reached about 40 MB/s; requests are not pipelined. Polling a busy group sooner cut the local lag from 0.6 s to 0.2 s, with no
 measurable change of the cost.
+
+## A restored group that runs alone
+
+The audit starts only one group of a restored cluster, and that group never served: like a recovered one, it waited for all others to confirm its slots.
+In 0.1.0 it served, and on a large site one late group would have held up all 400. No other test saw this, because each starts every group.
+
+A restore has already checked that every slot has one owner, so a restored group without an unfinished move now skips the confirmation.
+It recognizes its history by the id, which is the complement of its parent's. A flag would have changed the identity format and the peer protocol.
+The first version skipped the rise of the epochs too. Review showed that a group copied after two further moves would then outrank the owner in gossip.

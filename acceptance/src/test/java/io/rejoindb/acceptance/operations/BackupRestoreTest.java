@@ -83,6 +83,20 @@ class BackupRestoreTest {
   }
 
   @Test
+  void oneRestoredGroupServesWithoutTheOthers() throws Exception {
+    LocalCluster original =
+        clusters.start(clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of()));
+    clusters.connect(original).execute(Commands.increment("b", 1));
+    Path backups = clusters.createDirectory();
+    createBackup(original, backups);
+
+    LocalCluster restored = restoreCluster(backups);
+    restored.start(restored.getLayout().getMembers(new GroupId(0)));
+
+    assertThat(clusters.connect(restored).execute(Commands.increment("b", 1))).isEqualTo(2);
+  }
+
+  @Test
   void backupsAreIncrementalAndDamageIsNeitherRestoredNorInherited() throws Exception {
     LocalCluster original = clusters.start(1, 0);
     RejoinClient client = clusters.connect(original);
@@ -213,6 +227,13 @@ class BackupRestoreTest {
   }
 
   private LocalCluster restoreAndStart(Path backup) throws Exception {
+    LocalCluster cluster = restoreCluster(backup);
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  private LocalCluster restoreCluster(Path backup) throws Exception {
     Path directory = clusters.createDirectory().resolve("restored");
     PortRange ports = clusters.closeLater(PortRange.reserve(64));
     assertSucceeded(
@@ -231,8 +252,6 @@ class BackupRestoreTest {
     LocalCluster restored =
         clusters.closeLater(
             LocalCluster.open(config, LocalOptions.create(Cli.getLauncher(), directory)));
-    restored.startAll();
-    restored.waitUntilHealthy();
     return restored;
   }
 

@@ -79,7 +79,7 @@ final class VolumeRestore {
       MembershipEntry membership = new MembershipEntry(position, new Membership(seats));
       // The original has issued further versions of the checkpoint's epoch, so this takes the next.
       int epoch = VersionEpochs.readEpoch(store.getDisk(), CHECKPOINT_DIRECTORY) + 1;
-      History history = History.createInitial(HistoryId.draw(ids)).advanceToEpoch(epoch, ids);
+      History history = History.createRestored(epoch, ids);
       DurableState state = DurableState.EMPTY.withHistory(history).withVote(position.term(), null);
       for (Map.Entry<MemberName, Path> member : directories.entrySet()) {
         VolumeOwner owner = new VolumeOwner(config.getClusterId(), group, member.getKey());

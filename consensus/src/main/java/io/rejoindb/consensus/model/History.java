@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.model;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -12,6 +13,25 @@ public record History(HistoryId id, List<HistoryId> ancestors) {
 
   public static History createInitial(HistoryId id) {
     return new History(id, List.of());
+  }
+
+  /**
+   * Returns the history of a restored group, of at least epoch 1. Its id derives from its parent's.
+   */
+  public static History createRestored(int epoch, RandomGenerator random) {
+    History parent = createInitial(HistoryId.draw(random)).advanceToEpoch(epoch - 1, random);
+    return parent.createSuccessor(deriveRestoredId(parent.id));
+  }
+
+  /** Returns whether {@link #createRestored} began this history. A forced recovery draws its id. */
+  public boolean isRestored() {
+    return !ancestors.isEmpty() && id.equals(deriveRestoredId(ancestors.getLast()));
+  }
+
+  private static HistoryId deriveRestoredId(HistoryId parentId) {
+    UUID parent = parentId.value();
+    return new HistoryId(
+        new UUID(~parent.getMostSignificantBits(), ~parent.getLeastSignificantBits()));
   }
 
   /** Returns 0 for the history that {@code init} created, and one more for each forced recovery. */

@@ -50,7 +50,7 @@ final class MoveSession {
     if (keyspace.startsHistory()
         && keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
         && context.port.listGroups().stream().anyMatch(group -> !group.equals(context.group))) {
-      keyspace.setOwnership(keyspace.getOwnership().withNeedsConfirmation(true), SlotSet.EMPTY);
+      OwnershipConfirmer.startHistory(keyspace, context.writer.getSession().history());
       context.writer.openQueue().addTask(_ -> context.runAfterCommit(() -> {}));
     } else {
       updateDrivers();

@@ -8,6 +8,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.util.ArrayList;
@@ -61,6 +62,22 @@ final class OwnershipConfirmer {
 
   OwnershipConfirmer(MoveContext context) {
     this.context = context;
+  }
+
+  /**
+   * A restore has checked that each slot has one owner, so only its unfinished moves need a
+   * decision.
+   */
+  static void startHistory(KeyspaceWriter keyspace, History history) {
+    SlotOwnership own = keyspace.getOwnership();
+    if (history.isRestored() && own.moves().isEmpty() && !own.needsConfirmation()) {
+      // Another group may have been copied after further moves of these slots.
+      SlotSet slots = own.getOwnedSlots();
+      keyspace.setOwnership(
+          own.assignSlots(slots, own.getHighestEpoch(slots) + EPOCH_INCREMENT, null), slots);
+    } else {
+      keyspace.setOwnership(own.withNeedsConfirmation(true), SlotSet.EMPTY);
+    }
   }
 
   void addReport(MoveReply.Report report) {
