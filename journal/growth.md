@@ -39,8 +39,34 @@ a running one answered 23 and failed 17, and a new one failed all, with `WRONGGR
 | Skew, 80% reads | One group's load went from 174,000 to a planned 58,000 in 34 s. Throughput went only from 128,000 to 134,000/s. |
 | Skew, 50,000 writes/s of 1 KiB | The first move copied 1 GiB for 3 MiB of data, and ended only about when the load did. |
 
-The two generators probably limit the runs with 80% reads: one group alone gave as much as six. A closed loop also runs at the pace of its
-slowest group, and a roll always has one with a cold leader. Neither was isolated, so a factor of 1.8 is neither shown nor refuted.
+The two generators were suspected, since one group alone gave as much as six. In the skew runs, every server also had a replica of every group.
+
+## With saturated leaders
+
+9fa7118 on 1-core AMD EPYC VMs, one for each replica of three groups of three, with three 4-core generators (two for `skew`). The options were
+`--concurrency 1024 --load-options="--value-size=100B --read-share=0.5"`, and `--phase 40` except for `double`. Leaders were 100% busy, followers mostly 15 to 45%,
+and generators at most 50%. The factors did not rise, so more generator capacity is no remedy.
+
+| Run | Requests/s before | After | Change, s | Refused |
+| --- | --- | --- | --- | --- |
+| `double` | 39,700, 38,000, 31,900 | 39,900, 47,400, 47,400 | 70, 41, 97 | 639, 59, 53 |
+| `double-steady` | 52,500 | 67,900 | 40 | 0 |
+| `skew` | 54,100, 54,400, 44,200 | 65,500, 56,000, 59,500 | 89, 89, 70 | 0 |
+| `double-steady`, `--concurrency 6144` | 64,000 | 91,100, on five groups | 132 | 6.6 million |
+| `skew`, the same | 42,300 | 54,600 | 122 | 324,000 |
+
+The report rejects the four runs with `--phase 40` whose change took over 80 s. A first attempt never started: an AOT cache can take 100 s on one core.
+
+- **A leader stays 100% busy while it serves less.** Alone it served about 50,000 requests/s, as one of three 17,000 to 22,000, and as one of six 11,000.
+  With 6,144 outstanding, a leader received 10,000 to 24,000 TCP segments a second, nearly one per request. Its JVM had 33 to 50% of the core; the VMs' network tunnel and
+  steal took most of the rest. The inference is that a client that spreads a closed loop over more groups sends smaller packets. It was not tested on a real network.
+- **More outstanding requests** were meant to restore the batching. They only overloaded the leaders.
+- **A roll keeps leaders cold.** Three groups fell from about 56,000 to 33,000 when it began. Each run had 55 to 61 elections. Even without restarts, a saturated leader
+  counted as degraded and handed over. This build precedes the changes for [hot groups](hot-groups.md).
+- **Moves are slow.** A range of 0.4 MiB took up to 45 s and 60 MiB, presumably for its changes and the tokens of a million writes.
+- **A move into an overloaded group did not finish.** With 6,144 outstanding, the plan began with 217 slots between two of the initial groups. The slowest writes took 2 s.
+  The move copied 8 MiB in 99 s, ended a second after the load, and held up three others. The cause was not isolated: the scan of the tokens may have
+  been too slow, or the lag above the 0.4 s that a freeze allows. This is open.
 
 ## A move did not catch up with a source that writes at full speed
 

@@ -164,14 +164,18 @@ class SkewRun(GrowthRun):
         """This run adds none."""
 
 
-class DoublingRun(SkewRun):
-    """A closed loop saturates the cluster, whose groups and machines double during a continuous roll."""
+class SteadyDoublingRun(SkewRun):
+    """A closed loop saturates the cluster, whose groups and machines double."""
 
     def list_key_arguments(self):
         return []
 
     def add_groups(self):
         self.machine.run_command("add-groups", "--total", 2 * self.options.groups)
+
+
+class DoublingRun(SteadyDoublingRun):
+    """The doubling happens during a continuous roll."""
 
     def restart_members(self):
         options, machine = self.options, self.machine
@@ -184,4 +188,4 @@ class DoublingRun(SkewRun):
             restart_in_rounds(machine, SimpleNamespace(seed=0, killed_share=0, damaged_share=0, random_order=False, **timing))
 
 
-RUN_TYPES = {"move": MoveRun, "valkey": ValkeyRun, "skew": SkewRun, "double": DoublingRun}
+RUN_TYPES = {"move": MoveRun, "valkey": ValkeyRun, "skew": SkewRun, "double": DoublingRun, "double-steady": SteadyDoublingRun}
