@@ -71,7 +71,7 @@ public final class LocalClock {
     listener.onClockSkewMeasured(newSkewMicros);
   }
 
-  long getUptimeMicros() {
+  public long getUptimeMicros() {
     return toMicros(uptimeNanos);
   }
 

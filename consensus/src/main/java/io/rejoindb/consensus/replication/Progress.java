@@ -47,6 +47,9 @@ public final class Progress {
   /** While probing, the leader sends no entries: it is looking for the end of the common prefix. */
   private boolean probing = true;
 
+  /** The leader's uptime when probing last ended. */
+  private long streamStartMicros = Long.MIN_VALUE;
+
   private boolean needsSnapshot;
   private boolean reading;
   private boolean messageDue = true;
@@ -234,12 +237,26 @@ public final class Progress {
   /** Sends entries from {@code firstIndex} on without a probe. A mismatch starts one. */
   void startStreamingAt(LogIndex firstIndex) {
     nextIndex = firstIndex;
-    startStreaming();
+    startStreaming(Long.MIN_VALUE);
   }
 
-  void startStreaming() {
+  void startStreaming(long uptimeMicros) {
+    if (probing) {
+      streamStartMicros = uptimeMicros;
+    }
     probing = false;
     needsSnapshot = false;
+  }
+
+  /**
+   * Returns whether {@code response} answers an append from before probing last ended. Its mismatch
+   * is obsolete, and would retransmit the window once more.
+   */
+  boolean precedesStream(Message.AppendResponse response) {
+    Message.ClockSample sample = response.clockSample();
+    return sample != null
+        && !sample.equals(Message.ClockSample.NONE)
+        && sample.probeUptimeMicros() < streamStartMicros;
   }
 
   /**

@@ -82,11 +82,12 @@ public final class Replicator {
     progress.recordResponse(generation, response, log.getLastIndex());
     Message.Mismatch mismatch = response.mismatch();
     if (mismatch == null) {
-      progress.startStreaming();
+      progress.startStreaming(clock.getUptimeMicros());
       snapshotSources.remove(progress.getPeer().name());
     } else if (progress.isProbing()
         ? mismatch.rejectedIndex().next().equals(progress.getNextIndex())
-        : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())) {
+        : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())
+            && !progress.precedesStream(response)) {
       onMismatch(progress, mismatch.hint());
     }
   }
