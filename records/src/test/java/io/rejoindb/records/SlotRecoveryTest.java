@@ -180,6 +180,33 @@ class SlotRecoveryTest {
   }
 
   @Test
+  void targetDropsADelayedImportOfSlotsThatTheSourceHasPartlyAdopted() {
+    SlotSet adoptedSlots = SteppedCluster.getSlotOfTag("s");
+    int emptyEntryCount = target.replica.log.size();
+    List<MoveRequest> imports = new ArrayList<>();
+    cluster.startMoveAndHold(
+        SLOTS.union(adoptedSlots),
+        request -> {
+          if (request instanceof MoveRequest.Import) {
+            imports.add(request);
+          }
+          return request instanceof MoveRequest.Acquire;
+        });
+    target.forceRecover(emptyEntryCount);
+    cluster.isHeld = _ -> false;
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(source.claimSlots(adoptedSlots).accepted()).isTrue();
+
+    target.mover.handleRequest(imports.getLast(), _ -> {});
+    cluster.runUntil(() -> !target.getOwnership().moves().isEmpty());
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(target.getOwnership().moves()).isEmpty();
+    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
+    assertThat(source.call("GET {t}")).isEqualTo("old");
+    assertThat(source.call("GET {s}")).isEqualTo("kept");
+  }
+
+  @Test
   void versionsExceedThoseThatALostImportHadRaised() {
     third.forceRecover(third.replica.log.size());
     third.forceRecover(third.replica.log.size());

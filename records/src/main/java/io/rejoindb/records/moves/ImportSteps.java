@@ -58,6 +58,9 @@ final class ImportSteps {
       long keyCount = ImportRows.readKeyCount(keyspace, move.id());
       SlotTransfers.removeMove(keyspace, move);
       SlotTransfers.acquireSlots(context, keyspace, move.slots(), move.epoch(), keyCount);
+    } else if (move != null && !released.slots().containsAll(move.slots())) {
+      // The source has adopted some of the slots, and keeps the rows of the others for a claim.
+      Importer.discardImport(keyspace, move.id());
     }
     return keyspace
             .getOwnership()
