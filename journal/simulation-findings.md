@@ -264,3 +264,30 @@ A profile offered no cheap speed-up: no method takes more than 3.4%, and collect
 | It used a witness; a donor; a placeholder; a declaration | 1,684,945; 535,262; 441,259; 62,738 |
 | A snapshot was installed; a crash interrupted an install | 2,651,831; 481,087 |
 | Power loss dropped unsynced data | 8,558,146 |
+
+## Two liveness defects in 1.1 million seeds
+
+At 7156af2, 36 VMs ran for five minutes from each of 900 to 935 million. Three of 1,110,680 seeds failed, none in a safety check.
+
+### A storm of appends
+
+Seeds 934016476 and 935005417 exceeded 10 million events. A follower lacked some hundred entries, on a link that reordered and duplicated messages.
+It rejected most appends of a window, and acknowledged those that it already had. Each rejection started a probe, and each acknowledgement ended that probe and sent the
+whole window again, whose responses did the same: about 140,000 appends in 8 ms. This may also explain the seed with 6.7 million events above.
+
+The leader now ignores the rejection of an append that it sent before probing last ended. The response's clock sample already echoes the time of sending, so no format changes.
+A follower on peer protocol 1 has no sample, and is treated as before. With the fix on that build, the seeds take 237,144 and 262,255 events.
+
+The first versions of `ReorderedAppendsTest` passed on the old code: the leader had evicted the entries, and each read from its log delayed the next retransmission.
+In that case the fix can cost appends. With 400 entries on a reordering link, it sent up to about 70% more at a disk latency of 0.5 ms, and about 30% fewer at 20 µs.
+
+### An import of more slots than its release
+
+Seed 927011630 failed `MovesEnd`:
+
+1. The source releases five slots, and a forced recovery of the target loses the import.
+2. `claim-slots` at the source adopts three of them, which leaves a release of two.
+3. A delayed request starts the import of all five again.
+
+The target acquires only a release of exactly its slots, so the source repeated the last batch forever, and the import blocked every claim.
+The target now discards an import that has slots outside the release. The source keeps its rows for a claim, as after any lost import.
