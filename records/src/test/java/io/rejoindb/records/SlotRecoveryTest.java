@@ -207,6 +207,50 @@ class SlotRecoveryTest {
   }
 
   @Test
+  void delayedCopyDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
+    List<MoveRequest> copies = new ArrayList<>();
+    SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
+    cluster.startMoveAndHold(
+        SLOTS.union(remainingSlots),
+        request -> {
+          if (request instanceof MoveRequest.Copy) {
+            copies.add(request);
+          }
+          return request instanceof MoveRequest.Acquire;
+        });
+    int readyEntryCount = target.replica.log.size();
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    target.forceRecover(readyEntryCount);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(target.claimSlots(SLOTS).accepted()).isTrue();
+    target.call("SET {t} new");
+
+    target.mover.handleRequest(copies.getFirst(), _ -> {});
+    assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
+  }
+
+  @Test
+  void recoveredSourceDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
+    SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
+    cluster.startMoveAndHold(SLOTS.union(remainingSlots), MoveRequest.Acquire.class::isInstance);
+    assertThat(target.claimSlots(SLOTS, source.id).accepted()).isTrue();
+    target.call("SET {t} new");
+
+    source.forceRecover(source.replica.log.size());
+    cluster.isHeld = _ -> false;
+    assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
+  }
+
+  private void assertTargetKeepsAdoptedAndRemainingRows(SlotSet remainingSlots) {
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(target.call("GET {t}")).isEqualTo("new");
+    assertThat(target.claimSlots(remainingSlots).detail()).endsWith("with 1 keys");
+    assertThat(target.call("GET {s}")).isEqualTo("kept");
+    cluster.finishMoves();
+  }
+
+  @Test
   void versionsExceedThoseThatALostImportHadRaised() {
     third.forceRecover(third.replica.log.size());
     third.forceRecover(third.replica.log.size());

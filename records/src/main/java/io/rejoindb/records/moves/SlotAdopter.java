@@ -9,6 +9,7 @@ import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,10 +91,12 @@ final class SlotAdopter {
       SlotTransfers.removeMove(keyspace, move);
       SlotSet rest = move.slots().subtract(slots);
       if (!rest.isEmpty()) {
+        // A batch for the import's old id can contain rows of the adopted slots.
+        UUID restId = move.isImport() ? context.port.drawMoveId() : move.id();
         SlotTransfers.putMove(
             keyspace,
             new SlotMove(
-                move.id(),
+                restId,
                 rest,
                 move.peer(),
                 move.sourceHistory(),
