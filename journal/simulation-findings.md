@@ -291,3 +291,20 @@ Seed 927011630 failed `MovesEnd`:
 
 The target acquires only a release of exactly its slots, so the source repeated the last batch forever, and the import blocked every claim.
 The target now discards an import that has slots outside the release. The source keeps its rows for a claim, as after any lost import.
+
+## Two wrong answers in slot moves
+
+At f178aa7, 24 VMs ran for six minutes from each of 950 to 973 million. Two of 900,545 seeds failed `RepliesAreLinearizable`. Both were defects of the product.
+
+Seed 969029494 lost an acknowledged write. A forced recovery returned an import to `READY`, and `claim-slots` took four of its five slots. The fifth stayed under
+the same move id, without a copy position, so a duplicate of the first batch overwrote rows of the claimed slots. A source that was declared lost and then recovered did the
+same without any delayed message. The rest of a partly claimed import now gets a new id; keeping the position would still have admitted a batch that starts there.
+The fix changes the seed's schedule, so two cases in `SlotRecoveryTest` are the evidence.
+
+A partial claim at the *source* keeps its move id. From reading, not reproduced: a target that lost its import, and then received delayed duplicates of the whole
+move in order, might acquire the claimed slots too. That is open.
+
+In seed 954041290, an `RJ.ONCE` retry got the reply of an earlier, expired run of its token. Results from before format 4 have no slot, so every move copies them. One returned
+to its group after the token had expired and run again there, and the lookup found it first. A result with a slot is always the newer one, and is now preferred.
+
+Each long run with moves has found something new, so more may remain.
