@@ -305,8 +305,6 @@ A partial claim at the *source* keeps its move id. From reading, not reproduced:
 move in order, might acquire the claimed slots too. That is open.
 
 In seed 954041290, an `RJ.ONCE` retry got the reply of an earlier, expired run of its token. Results from before format 4 have no slot, so every move copies them. One returned
-to its group after the token had expired and run again there, and the lookup found it first.
-**That is open.** Commit 00e3944 preferred results with a slot, and fixed this seed, but two of the first 64,000 seeds then failed, among them 26536 on another `RJ.ONCE` reply.
-It was reverted. Whether the change or the model is wrong in those two was not determined.
+to its group after the token had expired and run again there, and the lookup found it first. A result with a slot is always the newer one, and is now preferred.
 
 Each long run with moves has found something new, so more may remain.

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -85,7 +86,10 @@ public final class TokenTable {
   /** A token and one of its results. */
   public record StoredToken(byte[] token, TokenResult result) {}
 
-  /** Returns the results stored for {@code token}, which are none if it is new. */
+  /**
+   * Returns the results stored for {@code token}, which are none if it is new. Of those with one
+   * fingerprint, the newest is first.
+   */
   public List<TokenResult> findResults(byte[] token) {
     TokenResult withheld = withheldResults == null ? null : withheldResults.get(new RowKey(token));
     if (withheld != null) {
@@ -102,6 +106,9 @@ public final class TokenTable {
     if (stream != null) {
       results.addAll(findInRuns(stream, getNumber(token)));
     }
+    // A result without a slot predates all results with one, but may be stored after them, because
+    // every move copies it.
+    results.sort(Comparator.comparing(result -> result.slot() == SlotTag.ABSENT));
     return results;
   }
 
@@ -112,6 +119,7 @@ public final class TokenTable {
     // counts.
     if (decodeSingleRow(row).stream()
         .filter(result -> result.fingerprint() == imported.result.fingerprint())
+        .filter(result -> result.slot() == imported.result.slot())
         .limit(1)
         .noneMatch(
             result -> Arrays.equals(result.encodedReply(), imported.result.encodedReply()))) {

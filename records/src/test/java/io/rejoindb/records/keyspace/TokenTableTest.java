@@ -55,6 +55,35 @@ class TokenTableTest {
     assertThat(tokens.findResults(createToken(1))).hasSize(1);
   }
 
+  @Test
+  void prefersAResultWithASlotToAnImportedResultWithoutOne() {
+    addResult(1);
+    keyspace.sealEntry();
+
+    importResult(1, TokenResult.of(SlotTag.ABSENT, RESULT.fingerprint(), Reply.NULL));
+
+    assertThat(tokens.findResults(createToken(1)))
+        .extracting(TokenResult::decodeReply)
+        .containsExactly(Reply.OK, Reply.NULL);
+  }
+
+  @Test
+  void importsAResultWhoseReplyEqualsThatOfAResultWithoutASlot() {
+    addResult(1);
+    keyspace.sealEntry();
+
+    importResult(1, TokenResult.of(SlotTag.ABSENT, RESULT.fingerprint(), Reply.NULL));
+    importResult(1, TokenResult.of(RESULT.slot(), RESULT.fingerprint(), Reply.NULL));
+
+    assertThat(tokens.findResults(createToken(1)).getFirst().decodeReply()).isEqualTo(Reply.NULL);
+  }
+
+  private void importResult(long number, TokenResult result) {
+    keyspace.beginRequest(null);
+    tokens.importResult(new TokenTable.StoredToken(createToken(number), result));
+    keyspace.sealEntry();
+  }
+
   private void addResult(long number) {
     keyspace.beginRequest(null);
     tokens.addResult(createToken(number), RESULT);
