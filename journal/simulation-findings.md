@@ -300,6 +300,8 @@ Seed 969029494 lost an acknowledged write. A forced recovery returned an import 
 the same move id, without a copy position, so a duplicate of the first batch overwrote rows of the claimed slots. A source that was declared lost and then recovered did the
 same without any delayed message. The rest of a partly claimed import now gets a new id; keeping the position would still have admitted a batch that starts there.
 The fix changes the seed's schedule, so two cases in `SlotRecoveryTest` are the evidence.
+Seeds 1546 and 26536 then failed, because the model found a move's frozen rows by its id, and so expected the rest to be empty. It now follows the new id.
+The first guess blamed the token fix below, but they failed without it too.
 
 A partial claim at the *source* keeps its move id. From reading, not reproduced: a target that lost its import, and then received delayed duplicates of the whole
 move in order, might acquire the claimed slots too. That is open.

@@ -53,6 +53,8 @@ final class SlotsHaveOneOwner {
       for (SlotMove move : step.ownership.moves()) {
         if (move.step() == SlotMove.Step.FROZEN) {
           frozenStates.putIfAbsent(new Freeze(move), state);
+        } else if (move.step() == SlotMove.Step.READY) {
+          inheritFrozenState(parent.ownership, move);
         }
       }
       for (String partition : ModelState.PARTITIONS) {
@@ -68,6 +70,16 @@ final class SlotsHaveOneOwner {
       }
     }
     return liveState;
+  }
+
+  /** The rest of a partly claimed import keeps its rows under a new move id. */
+  private void inheritFrozenState(SlotOwnership previous, SlotMove rest) {
+    for (SlotMove whole : previous.listMoves(rest.slots())) {
+      if (whole.step() == SlotMove.Step.READY && !whole.id().equals(rest.id())) {
+        ModelState frozenState = frozenStates.getOrDefault(new Freeze(whole), ModelState.EMPTY);
+        frozenStates.put(new Freeze(rest), frozenState);
+      }
+    }
   }
 
   private void checkOnlyOwner(CommittedPath path, Step step, String partition) {
