@@ -106,7 +106,8 @@ public final class FakeProcess {
         List.of(),
         flags,
         null,
-        null);
+        null,
+        false);
   }
 
   private static GenerationId createGenerationId() {

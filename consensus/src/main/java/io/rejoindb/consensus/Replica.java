@@ -181,8 +181,9 @@ public final class Replica {
   /** Returns the watermark of {@link #getStatus}, without building the rest of that status. */
   public @Nullable Watermark findWatermark() {
     return Watermark.createInHistory(
-        state.getDurable().history(),
-        member.data == null ? LogPosition.ZERO : member.data.log.getCommitPosition());
+        state.isForcing() ? state.getHistory() : state.getDurable().history(),
+        member.data == null ? LogPosition.ZERO : member.data.log.getCommitPosition(),
+        member.isProven() && !state.isForcing());
   }
 
   public ReplicaStatus getStatus() {

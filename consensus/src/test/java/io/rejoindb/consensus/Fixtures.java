@@ -81,7 +81,8 @@ public final class Fixtures {
         List.of(),
         Set.of(),
         null,
-        null);
+        null,
+        false);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

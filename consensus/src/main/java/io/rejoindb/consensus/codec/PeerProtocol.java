@@ -7,9 +7,10 @@ package io.rejoindb.consensus.codec;
 public enum PeerProtocol {
   /** Release 0.1.0. */
   V1,
-  V2;
+  V2,
+  V3;
 
-  public static final PeerProtocol LATEST = V2;
+  public static final PeerProtocol LATEST = V3;
 
   private static final PeerProtocol[] VERSIONS = values();
 

@@ -71,6 +71,9 @@ public final class StateCodec {
       out.writeNullable(report.offer(), StateCodec::writeOffer);
       out.writeNullable(report.standby(), ValueCodec::writePeer);
     }
+    if (out.hasFieldsOf(PeerProtocol.V3)) {
+      out.writeBoolean(report.forcing());
+    }
   }
 
   public static Report readReport(Decoder in) {
@@ -88,7 +91,8 @@ public final class StateCodec {
         in.readList(StateCodec::readDeclaration),
         Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))),
         in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null,
-        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null);
+        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null,
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
   }
 
   private static void writeOffer(Encoder out, VolumeOffer offer) {

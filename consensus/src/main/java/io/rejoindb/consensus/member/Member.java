@@ -139,6 +139,10 @@ public final class Member {
     return new MessageRouter(state, timers, shared.peers(), shared.leaderContact(), this);
   }
 
+  public boolean isProven() {
+    return admissionState.isProven();
+  }
+
   public boolean isServing() {
     return data != null && data.leadership.isServing();
   }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader that the process hears from, which may be its own name
  * @param offer set by a donor and by the refused core beside it; never in peer protocol 1
  * @param standby the successor that a leader has named; never in peer protocol 1
+ * @param forcing whether {@code history} is that of a forced recovery which this process runs now;
+ *     never before peer protocol 3. It is no flag, since earlier builds reject an unknown one.
  */
 public record Report(
     MemberKind kind,
@@ -30,7 +32,8 @@ public record Report(
     List<LossDeclaration> declarations,
     Set<Flag> flags,
     @Nullable VolumeOffer offer,
-    @Nullable Peer standby) {
+    @Nullable Peer standby,
+    boolean forcing) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

@@ -152,6 +152,9 @@ public final class Coordinator {
                   "this process has no seat, or is writing to its volume"));
       return;
     }
+    if (forcedRecovery.cancelIfObsolete(evidence)) {
+      return;
+    }
     RecoveryObstacle found =
         forcedRecovery.isActive()
             ? forcedRecovery.findObstacle(
@@ -183,6 +186,7 @@ public final class Coordinator {
 
   private void continueProbe(ProbeRound round, Evidence evidence) {
     if (round.isComplete(evidence)) {
+      forcedRecovery.saveHistory();
       prepare =
           new PrepareRound(
               state, timers, peers, messenger, events, evidence, retries.getRoundTimeout());

@@ -1,6 +1,9 @@
 package io.rejoindb.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rule 5's last resort: a new history from this process's log. The intent is never persisted, so
- * that a rolled-back volume cannot repeat it. After an interruption the operator runs it again.
+ * that a rolled-back volume cannot repeat it, and the history only from Prepare on. After an
+ * interruption the operator runs it again, or goes back to the intact volumes.
  */
 public final class ForcedRecovery {
   private final ReplicaState state;
@@ -31,7 +35,9 @@ public final class ForcedRecovery {
   private final RandomGenerator random;
   private final ImageFetcher imageFetcher;
   private final Timing timing;
-  private boolean active;
+
+  /** The volume's history when the current forced recovery started. */
+  private @Nullable History parentHistory;
 
   public ForcedRecovery(
       ReplicaState state,
@@ -48,19 +54,74 @@ public final class ForcedRecovery {
   }
 
   boolean isActive() {
-    return active;
+    return state.isForcing();
   }
 
   void finish() {
-    active = false;
+    if (isActive()) {
+      state.setForcedHistory(null);
+    }
+  }
+
+  /** Saves the new history, if a forced recovery is active. */
+  void saveHistory() {
+    if (isActive()) {
+      saveIfChanged(requireNonNull(state.getHistory()));
+    }
+  }
+
+  private void saveIfChanged(History history) {
+    if (!history.equals(state.getCurrent().history())) {
+      state.saveHistory(history, state.getCurrent().plan());
+    }
+  }
+
+  /**
+   * Returns to the parent history if a leader or a better log has appeared, and returns whether it
+   * did.
+   */
+  boolean cancelIfObsolete(Evidence evidence) {
+    String reason = isActive() ? findConflict(evidence) : null;
+    if (reason == null) {
+      return false;
+    }
+    saveIfChanged(requireNonNull(parentHistory));
+    finish();
+    state.becomeFollower("the forced recovery is cancelled");
+    events.emitEvent(
+        ReplicaEvent.Kind.RECOVERY_WAITING, "the forced recovery is cancelled: " + reason);
+    return true;
+  }
+
+  /** Returns the leader, or the later log of a replaced history, that forbids a new history. */
+  private static @Nullable String findConflict(Evidence evidence) {
+    for (PeerTable.PeerReport other : evidence.getAll()) {
+      Report report = other.report();
+      History history = report.history();
+      if (report.leader() != null) {
+        return "the group has a leader";
+      }
+      if (history != null
+          && evidence.getHistory().isSuccessorOf(history)
+          && report.kind() == MemberKind.DATA
+          && report.volumeUse() == VolumeUse.OWN
+          && report.lastPosition().isAfter(evidence.getOwn().report().lastPosition())) {
+        return other.name()
+            + " has a more up-to-date log in history "
+            + history.id()
+            + "; stop the members whose history is not to be kept";
+      }
+    }
+    return null;
   }
 
   RequestResult start(Evidence evidence) {
     if (isActive()) {
       return RequestResult.accept("a forced recovery is in progress");
     }
-    if (evidence.getAll().stream().anyMatch(other -> other.report().leader() != null)) {
-      return RequestResult.reject("the group has a leader");
+    String conflict = findConflict(evidence);
+    if (conflict != null) {
+      return RequestResult.reject(conflict);
     }
     Optional<PeerTable.PeerReport> better =
         evidence.findBetterLog().filter(other -> other.report().volumeUse() == VolumeUse.OWN);
@@ -72,7 +133,7 @@ public final class ForcedRecovery {
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }
-    active = true;
+    parentHistory = evidence.getHistory();
     witnessDelayTimer.start(timing.witnessDelay());
     return RequestResult.accept(startHistory(evidence, evidence.getHistory().epoch() + 1));
   }
@@ -90,11 +151,11 @@ public final class ForcedRecovery {
     return RequestResult.reject("copying the more up-to-date log of " + holder.name());
   }
 
-  /** Moves this volume to a successor history of {@code epoch}, and returns a description. */
+  /** Moves this process to a successor history of {@code epoch}, and returns a description. */
   private String startHistory(Evidence evidence, int epoch) {
     History successor = evidence.getHistory().advanceToEpoch(epoch, random);
     state.becomeFollower("a forced recovery starts");
-    state.saveHistory(successor, state.getCurrent().plan());
+    state.setForcedHistory(successor);
     String detail =
         "history "
             + successor.id()

@@ -3,6 +3,7 @@ package io.rejoindb.consensus.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
@@ -48,7 +49,7 @@ final class Precedence {
       History history = report.history();
       if (history != null
           && report.volumeUse() == VolumeUse.OWN
-          && history.isUnrelatedTo(evidence.getHistory())) {
+          && conflictsWith(evidence, other.name(), history)) {
         return new RecoveryObstacle(
             RecoveryObstacle.Kind.OTHER_HISTORY,
             List.of(other.name()),
@@ -90,6 +91,16 @@ final class Precedence {
                 && other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()))
         .map(other -> yieldTo(other, "has a more up-to-date log"))
         .orElse(null);
+  }
+
+  /**
+   * A successor may have committed, so its volume always stops a recovery. The volume of a replaced
+   * history matters only if its member is awaited.
+   */
+  private static boolean conflictsWith(Evidence evidence, MemberName holder, History history) {
+    return evidence.getHistory().isSuccessorOf(history)
+        ? evidence.listMissingMembers().contains(holder)
+        : !history.id().equals(evidence.getHistory().id());
   }
 
   /** Notes that this process could not go on, so that the grace for its equals starts afresh. */

@@ -75,7 +75,10 @@ public final class Announcer {
     timers.requestTick();
   }
 
-  /** Creates a report. Its generations, history and plan are durable. */
+  /**
+   * Creates a report. Its generations and plan are durable, and so is a history that is not being
+   * forced.
+   */
   public Report createReport() {
     Set<Report.Flag> flags = EnumSet.noneOf(Report.Flag.class);
     if (admissionState.isProven()) {
@@ -96,7 +99,7 @@ public final class Announcer {
         identity.kind(),
         identity.volumeUse(),
         identity.address(),
-        durable.history(),
+        state.isForcing() ? state.getHistory() : durable.history(),
         durable.generations(),
         state.getTerm(),
         log.getLastPosition(),
@@ -106,7 +109,8 @@ public final class Announcer {
         declarations.getAll(),
         flags,
         offer,
-        state.isLeader() ? leaderContact.findStandby() : null);
+        state.isLeader() ? leaderContact.findStandby() : null,
+        state.isForcing());
   }
 
   /**

@@ -4,8 +4,10 @@ import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.StopReason;
@@ -46,35 +48,81 @@ public final class Fencing {
   public void onReport(Peer peer, Report report) {
     History history = state.getHistory();
     History peerHistory = report.history();
-    if (history == null || peerHistory == null || report.volumeUse() != VolumeUse.OWN) {
+    if (history == null
+        || peerHistory == null
+        || report.volumeUse() != VolumeUse.OWN
+        || state.isForcing()) {
       return;
     }
-    if (peerHistory.isSuccessorOf(history)) {
-      events.stopCore(
-          StopReason.HISTORY_REPLACED,
-          "force-recover replaced history "
-              + history.id()
-              + " by "
-              + peerHistory.id()
-              + ", which "
-              + peer.name()
-              + " holds");
-    } else if (peerHistory.isUnrelatedTo(history)) {
-      if (report.has(Report.Flag.LEADING)
-          && report.has(Report.Flag.PROVEN)
-          && admissionState.findRecord() == null) {
-        events.stopCore(
-            StopReason.VOLUME_REFUSED,
-            "the volume holds history "
-                + history.id()
-                + ", but leader "
-                + peer.name()
-                + " serves history "
-                + peerHistory.id());
-      }
-    } else {
+    if (report.hasHistory(history)) {
       sendSupersession(peer, report);
+    } else if (peerHistory.isSuccessorOf(history)) {
+      if (isInEffect(peerHistory, report)) {
+        events.stopCore(
+            StopReason.HISTORY_REPLACED,
+            "force-recover replaced history "
+                + history.id()
+                + " by "
+                + peerHistory.id()
+                + ", which "
+                + peer.name()
+                + " holds");
+      }
+    } else if (isProvenLeader(report)
+        && admissionState.findRecord() == null
+        && (peerHistory.isUnrelatedTo(history) || isAbandonedFor(peerHistory))) {
+      events.stopCore(
+          StopReason.VOLUME_REFUSED,
+          "the volume holds history "
+              + history.id()
+              + ", but leader "
+              + peer.name()
+              + " serves history "
+              + peerHistory.id());
     }
+  }
+
+  /**
+   * Returns whether this process gives up its data for {@code successor}, which {@code report}
+   * names. A volume alone proves nothing: its forced recovery may have been abandoned. A witness
+   * keeps no copy and a forced recovery does not need it, so it waits for the result.
+   */
+  private boolean isInEffect(History successor, Report report) {
+    if (isProvenLeader(report)) {
+      return true;
+    }
+    if (leaderContact.hasLeader()) {
+      return false;
+    }
+    return report.forcing()
+        ? state.getIdentity().kind() == MemberKind.DATA
+            && !log.getLastPosition().isAfter(report.lastPosition())
+        : isHeldByMajority(successor);
+  }
+
+  /**
+   * Returns whether the group went on in {@code ancestor}. One former leader does not show that.
+   */
+  private boolean isAbandonedFor(History ancestor) {
+    return !leaderContact.hasLeader() && isHeldByMajority(ancestor);
+  }
+
+  private boolean isHeldByMajority(History history) {
+    MembershipEntry latest = log.findLatestMembership();
+    long holderCount =
+        peers.listRecentReports().stream()
+            .filter(other ->
+                other.report().kind() == MemberKind.DATA
+                    && other.report().volumeUse() == VolumeUse.OWN
+                    && other.report().hasHistory(history))
+            .map(PeerTable.PeerReport::name)
+            .distinct()
+            .count();
+    return latest != null && holderCount >= Quorum.getDataMajority(latest.membership());
+  }
+
+  private static boolean isProvenLeader(Report report) {
+    return report.has(Report.Flag.LEADING) && report.has(Report.Flag.PROVEN);
   }
 
   public void onSupersession(Message.Supersession supersession) {

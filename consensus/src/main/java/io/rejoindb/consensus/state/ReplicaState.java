@@ -42,6 +42,7 @@ public final class ReplicaState {
   private final Set<GenerationId> openedGenerations = new HashSet<>();
   private DurableState current;
   private DurableState durable;
+  private @Nullable History forcedHistory;
   private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
@@ -96,7 +97,18 @@ public final class ReplicaState {
   }
 
   public @Nullable History getHistory() {
-    return current.history();
+    return forcedHistory != null ? forcedHistory : current.history();
+  }
+
+  /** Returns whether this process runs a forced recovery, whose history may not be saved yet. */
+  public boolean isForcing() {
+    return forcedHistory != null;
+  }
+
+  /** Puts {@code history} into effect without saving it. Null returns to the saved history. */
+  public void setForcedHistory(@Nullable History history) {
+    forcedHistory = history;
+    timers.requestTick();
   }
 
   public GenerationId getGeneration() {

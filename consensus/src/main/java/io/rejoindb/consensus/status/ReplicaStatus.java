@@ -34,8 +34,11 @@ public record ReplicaStatus(
     health = health == null ? List.of() : health; // Absent in the JSON of release 0.1.0.
   }
 
-  /** Returns the commit position with its history, or null while the volume has none. */
+  /**
+   * Returns the commit position with its history, or null unless that is known to have committed.
+   */
   public @Nullable Watermark findWatermark() {
-    return Watermark.createInHistory(report.history(), commitPosition);
+    return Watermark.createInHistory(
+        report.history(), commitPosition, report.has(Report.Flag.PROVEN) && !report.forcing());
   }
 }

@@ -187,7 +187,8 @@ class RecoveryConditionsTest {
             List.of(),
             Set.of(),
             offer,
-            null));
+            null,
+            false));
   }
 
   private static String abbreviateSeat(Seat seat) {

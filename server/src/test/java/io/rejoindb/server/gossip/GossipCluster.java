@@ -217,7 +217,8 @@ final class GossipCluster implements AutoCloseable {
               List.of(),
               Set.of(),
               null,
-              null);
+              null,
+              false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

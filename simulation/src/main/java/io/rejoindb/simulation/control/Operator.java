@@ -76,17 +76,20 @@ public final class Operator {
   }
 
   /**
-   * Gives an empty volume to each member that holds a history unrelated to the best one. Forced
-   * recoveries that did not see each other leave such histories, and no replica chooses among them.
-   * Returns whether there was any.
+   * Gives an empty volume to each member that holds a history unrelated to the best one, or one
+   * that stops a recovery. Forced recoveries that did not see each other, or were abandoned, leave
+   * such histories, and no replica chooses among them. Returns whether there was any.
    */
   public boolean detachOtherHistories() {
     boolean detached = false;
+    boolean isBlocked = reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY);
     History best = findBestHistory();
     for (ReplicaProcess process : cluster.listProcesses()) {
       CoreHost core = process.getCore();
       History history = core == null ? null : core.getStorage().getHistory();
-      if (best != null && history != null && history.isUnrelatedTo(best)) {
+      if (best != null
+          && history != null
+          && (history.isUnrelatedTo(best) || (isBlocked && !history.equals(best)))) {
         restartOnEmptyVolume(process);
         detached = true;
       }
@@ -103,11 +106,14 @@ public final class Operator {
     return best != null
         && cluster.getWatermarks().listWatermarks().stream()
             .anyMatch(watermark -> watermark.epoch() > best.epoch())
-        && cluster.listProcesses().stream()
-            .map(ReplicaProcess::getCore)
-            .map(core -> core == null ? null : core.getStatus().obstacle())
-            .anyMatch(obstacle ->
-                obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK);
+        && reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+  }
+
+  private boolean reportsObstacle(RecoveryObstacle.Kind kind) {
+    return cluster.listProcesses().stream()
+        .map(ReplicaProcess::getCore)
+        .map(core -> core == null ? null : core.getStatus().obstacle())
+        .anyMatch(obstacle -> obstacle != null && obstacle.kind() == kind);
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */

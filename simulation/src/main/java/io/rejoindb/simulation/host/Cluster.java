@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.store.EntryPayload;
@@ -49,6 +50,17 @@ public final class Cluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Tells the other groups the watermark of each running core, as gossip does. */
+  public void recordPublishedWatermarks() {
+    for (ReplicaProcess process : listProcesses()) {
+      CoreHost core = process.getCore();
+      Watermark watermark = core == null ? null : core.getStatus().findWatermark();
+      if (watermark != null) {
+        watermarks.recordWatermark(watermark);
+      }
+    }
   }
 
   public WatermarkRegistry getWatermarks() {

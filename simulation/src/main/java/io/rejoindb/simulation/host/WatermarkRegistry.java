@@ -15,9 +15,13 @@ public final class WatermarkRegistry {
   WatermarkRegistry() {}
 
   public void recordPosition(History history, LogPosition position) {
+    recordWatermark(new Watermark(history.id(), history.epoch(), position));
+  }
+
+  void recordWatermark(Watermark watermark) {
     watermarks.merge(
-        history.id(),
-        new Watermark(history.id(), history.epoch(), position),
+        watermark.historyId(),
+        watermark,
         (known, offered) -> offered.position().isAfter(known.position()) ? offered : known);
   }
 

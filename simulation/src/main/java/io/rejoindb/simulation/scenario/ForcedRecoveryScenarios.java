@@ -1,13 +1,18 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.RarePath;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.host.SimulatedVolume;
 import java.util.List;
 import java.util.Map;
 
-/** Traces with {@code force-recover}, in groups of three. */
+/** Traces with {@code force-recover}. */
 final class ForcedRecoveryScenarios {
   private ForcedRecoveryScenarios() {}
 
@@ -92,6 +97,108 @@ final class ForcedRecoveryScenarios {
     script.restart("AB");
     script.startEmpty("C");
     script.requireWrite();
+  }
+
+  /**
+   * A forced recovery is interrupted while it waits for E. The group goes back to its intact
+   * volumes and serves, and later A gets the stale volume again.
+   */
+  static void abandonForcedRecovery(Script script) {
+    var staleVolume = script.copyVolumes("A");
+    var intactVolumes = startOnWrongVolumes(script, staleVolume);
+    script.getGroup().operator().forceRecover();
+    script.settle();
+    returnToIntactVolumes(script, intactVolumes);
+    script.cutPower("A");
+    script.startOn(staleVolume);
+    script.requireConvergence();
+    checkNoDataIsSetAside(script);
+  }
+
+  /**
+   * As {@link #abandonForcedRecovery}, but the stale volume has stored the new history and its
+   * first membership. A serving group refuses it, and a group without a leader waits.
+   */
+  static void abandonUncommittedHistory(Script script) {
+    var staleVolume = script.copyVolumes("A");
+    var intactVolumes = startOnWrongVolumes(script, staleVolume);
+    script.dropMessages((_, _, message) -> message instanceof Message.Append);
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.settle();
+    returnToIntactVolumes(script, intactVolumes);
+    script.cutPower("A");
+    script.startOn(staleVolume);
+    script.require("A refuses its volume", script.listProcesses("A").getFirst()::hasRefusedVolume);
+    script.requireWrite();
+    script.cutPower("ABCDEW");
+    script.restart("ABCDEW");
+    script.requireRefusal();
+    script.requireObstacle("ABCDE", RecoveryObstacle.Kind.OTHER_HISTORY);
+    checkNoDataIsSetAside(script);
+    script.cutPower("A");
+    script.startEmpty("A");
+  }
+
+  /** The intact volumes return while A still forces a recovery from its stale one. */
+  static void returnIntactVolumesDuringForcedRecovery(Script script) {
+    var intactVolumes = startOnWrongVolumes(script, script.copyVolumes("A"));
+    script.getGroup().operator().forceRecover();
+    script.settle();
+    script.cutPower("BCD");
+    intactVolumes.keySet().removeIf(member -> "AW".contains(member.name().value()));
+    script.startOn(intactVolumes);
+    script.requireConvergence();
+    checkNoDataIsSetAside(script);
+  }
+
+  /** C is rolled back to the replaced history in a power cut, and rejoins without an operator. */
+  static void rollBackToReplacedHistory(Script script) {
+    var backup = script.copyVolumes("C");
+    script.cutPower("ABC");
+    script.restart("A");
+    forceRecoveryFromA(script);
+    script.cutPower("ABC");
+    script.restart("AB");
+    script.startOn(backup);
+    script.requireWrite();
+  }
+
+  /**
+   * Restarts A on {@code staleVolume}, and B, C and D on empty volumes. E stays down.
+   *
+   * @return the intact volumes of all members
+   */
+  private static Map<Member, SimulatedVolume> startOnWrongVolumes(
+      Script script, Map<Member, SimulatedVolume> staleVolume) {
+    script.requireWrite();
+    script.settle();
+    script.cutPower("ABCDEW");
+    var intactVolumes = script.getVolumes("ABCDEW");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startOn(staleVolume);
+    script.startEmpty("BCD");
+    script.restart("W");
+    script.settle();
+    return intactVolumes;
+  }
+
+  private static void returnToIntactVolumes(
+      Script script, Map<Member, SimulatedVolume> intactVolumes) {
+    script.check(
+        "a recovery was forced", script.countEvents(ReplicaEvent.Kind.FORCED_RECOVERY) > 0);
+    script.getGroup().cluster().recordPublishedWatermarks();
+    script.cutPower("ABCDW");
+    script.startOn(intactVolumes);
+    script.heal();
+    script.requireWrite();
+    script.requireConvergence();
+  }
+
+  private static void checkNoDataIsSetAside(Script script) {
+    script.check(
+        "no member sets its data aside",
+        script.getGroup().environment().counters().getCount(RarePath.HISTORY_REPLACED) == 0);
   }
 
   /**

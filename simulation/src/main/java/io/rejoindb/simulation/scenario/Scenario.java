@@ -55,6 +55,11 @@ public enum Scenario {
   RECOVER_WITH_VOTER_WITHOUT_HISTORY(3, 0, ForcedRecoveryScenarios::recoverWithVoterWithoutHistory),
   RECOVER_BESIDE_SIBLING_HISTORY(3, 0, ForcedRecoveryScenarios::recoverBesideSiblingHistory),
   REUSE_REFUSED_SIBLING_VOLUME(3, 0, ForcedRecoveryScenarios::reuseRefusedSiblingVolume),
+  ABANDON_FORCED_RECOVERY(5, 1, ForcedRecoveryScenarios::abandonForcedRecovery),
+  ABANDON_UNCOMMITTED_HISTORY(5, 1, ForcedRecoveryScenarios::abandonUncommittedHistory),
+  RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY(
+      5, 1, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
+  ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
   ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
   ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),
   LOSE_POWER_BEFORE_FSYNC(3, 0, QuorumScenarios::losePowerBeforeFsync),

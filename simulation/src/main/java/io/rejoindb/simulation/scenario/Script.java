@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that scenarios are written in. A string such as {@code "ABW"} names members, and stands
@@ -251,6 +253,21 @@ public final class Script {
         names + " become " + role,
         () -> listMembers(names).stream().allMatch(member -> getRole(member) == role));
     loop.runFor(SETTLING_TIME);
+  }
+
+  /** Requires that each of {@code names} comes to report an obstacle of {@code kind}. */
+  void requireObstacle(String names, RecoveryObstacle.Kind kind) {
+    require(
+        names + " report " + kind,
+        () ->
+            listProcesses(names).stream()
+                .map(Script::findObstacle)
+                .allMatch(obstacle -> obstacle != null && obstacle.kind() == kind));
+  }
+
+  private static @Nullable RecoveryObstacle findObstacle(ReplicaProcess process) {
+    CoreHost core = process.getCore();
+    return core == null ? null : core.getStatus().obstacle();
   }
 
   long countEvents(ReplicaEvent.Kind kind) {
