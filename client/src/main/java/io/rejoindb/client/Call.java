@@ -6,6 +6,7 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespEncoder;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ final class Call<T> implements Request {
   private static final System.Logger LOGGER = System.getLogger(RejoinClient.class.getName());
   private static final byte[] ONCE_COMMAND = Arguments.encode("RJ.ONCE");
 
+  /** The wall clock ends the retries only if it is this far past the deadline. */
+  private static final long WALL_CLOCK_TOLERANCE_MILLIS = 1_000;
+
   final Command<T> command;
   final int slot;
   final long deadlineNanos;
@@ -26,7 +30,14 @@ final class Call<T> implements Request {
   /** Is set before the submission of a call that must reach this group, whoever owns its slot. */
   @Nullable Integer groupId;
 
+  // Written by PendingCalls, from the time at which the I/O thread takes the call.
+  @Nullable PendingCalls pendingCalls;
+  @Nullable Call<?> previousPending;
+  @Nullable Call<?> nextPending;
+
   private final Callback<? super T> callback;
+  private final long deadlineMillis;
+  private final @Nullable OwnerCheck ownerCheck;
 
   /** Null until the call is admitted. */
   private @Nullable LoadShedder shedder;
@@ -45,6 +56,8 @@ final class Call<T> implements Request {
     this.deadlineNanos = startNanos + timeoutNanos;
     this.slot = command.computeSlot();
     this.token = command.token;
+    this.deadlineMillis = System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+    this.ownerCheck = command.hasExplicitSlot() ? new OwnerCheck(slot) : null;
   }
 
   TrafficClass getTrafficClass() {
@@ -84,9 +97,28 @@ final class Call<T> implements Request {
     return failedAttemptCount;
   }
 
+  /**
+   * Returns whether an attempt may start. After a pause of the process, the deadline scan may not
+   * have run yet, and the server may have forgotten the token of an earlier attempt. {@code
+   * nowMillis} is the wall clock, which unlike {@code nowNanos} counts a suspend of the machine.
+   */
+  boolean canSend(long nowNanos, long nowMillis) {
+    return !isDone
+        && nowNanos - deadlineNanos < 0
+        && !(mayBeApplied() && nowMillis - deadlineMillis > WALL_CLOCK_TOLERANCE_MILLIS);
+  }
+
   @Override
   public void encode(ByteBuf out) {
+    encodeCommand(out);
     isInFlight = true;
+  }
+
+  private void encodeCommand(ByteBuf out) {
+    if (ownerCheck != null) {
+      ownerCheck.encode(out, command.arguments);
+      return;
+    }
     if (command.kind != Command.Kind.EXACTLY_ONCE_WRITE) {
       RespEncoder.writeRequest(out, command.arguments);
       return;
@@ -104,7 +136,15 @@ final class Call<T> implements Request {
   }
 
   @Override
+  public @Nullable Reply mergeReply(Reply reply) {
+    return ownerCheck == null ? reply : ownerCheck.mergeReply(reply);
+  }
+
+  @Override
   public void onReply(Connection connection, Reply reply) {
+    // Whatever is thrown from here on, a write that has run must not end as not applied.
+    hasAmbiguousAttempt |=
+        !(reply instanceof Reply.SimpleError error) || error.code().equals("UNKNOWNOUTCOME");
     isInFlight = false;
     if (reply instanceof Reply.SimpleError error) {
       if (!isDone) {
@@ -139,7 +179,6 @@ final class Call<T> implements Request {
         getRouter().slotRouter.redirect(this, error);
       }
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
-        hasAmbiguousAttempt |= error.code().equals("UNKNOWNOUTCOME");
         ErrorReplyException cause = new ErrorReplyException(error);
         boolean isOverload = OverloadErrors.isOverload(error);
         if (isOverload && !hasAmbiguousAttempt) {
@@ -194,8 +233,12 @@ final class Call<T> implements Request {
     return !isDone;
   }
 
-  /** Fails the call because of its deadline. {@code routingFailure} is the group's last failure. */
-  void expire(@Nullable Throwable routingFailure) {
+  /**
+   * Fails the call because of its deadline. {@code topologyFailure} is the cause if it has no
+   * group.
+   */
+  void expire(@Nullable Throwable topologyFailure) {
+    Throwable routingFailure = router == null ? topologyFailure : router.getRoutingFailure();
     fail("timed out", routingFailure == null ? lastFailure : routingFailure);
   }
 
@@ -231,8 +274,7 @@ final class Call<T> implements Request {
     T result;
     try {
       result = command.decoder.apply(reply);
-    } catch (RuntimeException e) {
-      hasAmbiguousAttempt = true;
+    } catch (RuntimeException | Error e) {
       fail(UNDECODABLE_REASON, e);
       return;
     }
@@ -244,6 +286,9 @@ final class Call<T> implements Request {
       return;
     }
     isDone = true;
+    if (pendingCalls != null) {
+      pendingCalls.remove(this);
+    }
     if (shedder != null) {
       shedder.getBacklog(getTrafficClass()).removeCall();
     }

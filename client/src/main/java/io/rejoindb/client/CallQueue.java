@@ -45,9 +45,7 @@ final class CallQueue {
     drained.forEach(consumer);
   }
 
-  /** Visits all calls, and removes those that are complete afterwards. */
-  void visitCalls(Consumer<Call<?>> visitor) {
-    calls.forEach(visitor);
+  void removeDoneCalls() {
     calls.removeIf(Call::isDone);
   }
 }

@@ -60,7 +60,7 @@ public final class ClientBuilder {
     }
   }
 
-  /** Enables TLS with the caller's client context. */
+  /** Enables TLS with host name verification, and with the caller's client context. */
   public ClientBuilder tls(SslContext sslContext) {
     this.sslContext = sslContext;
     return this;

@@ -125,17 +125,25 @@ public final class Command<T> {
     return new Command<>(arguments, kind, Function.identity(), token, timeout, hasLargeReply, slot);
   }
 
+  boolean hasExplicitSlot() {
+    return slot != null;
+  }
+
   byte[] getKey() {
     return arguments[1];
   }
 
   /** Returns whether the request or its expected reply is large. */
   boolean isLarge() {
+    return hasLargeReply || computeRequestBytes() >= LARGE_REQUEST_BYTES;
+  }
+
+  long computeRequestBytes() {
     long requestBytes = 0;
     for (byte[] argument : arguments) {
       requestBytes += argument.length;
     }
-    return hasLargeReply || requestBytes >= LARGE_REQUEST_BYTES;
+    return requestBytes;
   }
 
   int computeSlot() {

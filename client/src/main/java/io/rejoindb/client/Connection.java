@@ -6,17 +6,20 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.resp.ReplyDecoder;
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +30,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
+  /** The connect timeout of each IP address of a name but the last. */
+  private static final int NEXT_ADDRESS_DELAY_MILLIS = 1_000;
+
+  /** At this rate, the largest request takes about the longest timeout. */
+  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 50_000;
+
   final ServerAddress address;
   private final IoContext context;
   private final BiConsumer<Connection, Throwable> closeListener;
-  private final ReplyDecoder decoder = new ReplyDecoder();
+  private final ReplyReader replyReader = new ReplyReader();
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
@@ -52,14 +61,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
    * Starts connecting. After {@code AUTH}, each of {@code handshake} must get a non-error reply.
    */
   void open(List<byte[][]> handshake) {
+    open(handshake, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #open(List)}, and tries the IP addresses that {@code selector} returns, in turn.
+   */
+  void open(List<byte[][]> handshake, UnaryOperator<List<InetAddress>> selector) {
     // Connecting in a later task keeps a synchronous failure from re-entering the caller.
     context
         .resources()
         .getHostResolver()
         .resolveHost(address.host())
-        .thenAcceptAsync(
-            ips -> connect(new InetSocketAddress(ips.get(0), address.port()), handshake),
-            context.eventLoop())
+        .thenAcceptAsync(ips -> connect(selector.apply(ips), handshake), context.eventLoop())
         .exceptionallyAsync(
             failure -> {
               close(
@@ -71,37 +85,54 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1 lacks RECVBUF_ALLOCATOR.
-  private void connect(InetSocketAddress resolved, List<byte[][]> handshake) {
+  private void connect(List<InetAddress> ips, List<byte[][]> handshake) {
     if (isClosed) {
       return;
     }
-    ChannelFuture connectFuture =
+    Bootstrap bootstrap =
         new Bootstrap()
             .group(context.eventLoop())
             .channel(context.resources().getChannelClass())
             .option(
                 ChannelOption.RCVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(2048, 2048, MAX_READ_BYTES))
-            .handler(this)
-            .connect(resolved);
+            .handler(new ChannelInboundHandlerAdapter());
+    if (ips.size() > 1) {
+      bootstrap.option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NEXT_ADDRESS_DELAY_MILLIS);
+    }
+    ChannelFuture connectFuture = bootstrap.connect(ips.get(0), address.port());
     channel = connectFuture.channel();
     pendingHandshakeReplyCount =
         handshake.size() + (context.settings().authRequest() == null ? 0 : 1);
     connectFuture.addListener(result -> {
-      if (result.isSuccess()) {
-        startHandshake(connectFuture.channel(), handshake);
-      } else {
-        close(result.cause());
+      try {
+        if (result.isSuccess()) {
+          startHandshake(connectFuture.channel(), handshake);
+        } else if (ips.size() > 1) {
+          connect(ips.subList(1, ips.size()), handshake);
+        } else {
+          close(result.cause());
+        }
+      } catch (RuntimeException | Error failure) {
+        close(failure);
       }
     });
   }
 
+  /** Netty 4.1 verifies no host name by default, and a system property can turn it off in 4.2. */
+  private SslHandler createSslHandler(SslContext sslContext, Channel connected) {
+    SslHandler handler = sslContext.newHandler(connected.alloc(), address.host(), address.port());
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    handler.engine().setSSLParameters(parameters);
+    return handler;
+  }
+
   private void startHandshake(Channel connected, List<byte[][]> handshake) {
+    connected.pipeline().addLast(this);
     SslContext sslContext = context.settings().sslContext();
     if (sslContext != null) {
-      connected
-          .pipeline()
-          .addFirst(sslContext.newHandler(connected.alloc(), address.host(), address.port()));
+      connected.pipeline().addFirst(createSslHandler(sslContext, connected));
     }
     ByteBuf batch = connected.alloc().ioBuffer();
     byte[][] authRequest = context.settings().authRequest();
@@ -145,13 +176,39 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (ready == null || !isEstablished()) {
       return;
     }
-    while (!unsent.isEmpty() && ready.isWritable()) {
-      ByteBuf batch = ready.alloc().ioBuffer(Math.min(MAX_BATCH_BYTES, 256 * unsent.size()));
-      while (!unsent.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES) {
-        encodeRequest(unsent.remove(), batch);
+    try {
+      while (!unsent.isEmpty() && ready.isWritable()) {
+        sendBatch(ready);
       }
-      ready.writeAndFlush(batch, ready.voidPromise());
+    } catch (RuntimeException | Error failure) {
+      // Requests in flight may not have been written, so later replies would not match.
+      close(failure);
     }
+  }
+
+  /** A call that cannot be encoded fails alone. One that is overdue awaits the deadline scan. */
+  private void sendBatch(Channel ready) {
+    ByteBuf batch = ready.alloc().ioBuffer(Math.min(MAX_BATCH_BYTES, 256 * unsent.size()));
+    long nowNanos = System.nanoTime();
+    long nowMillis = System.currentTimeMillis();
+    for (; !unsent.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES; unsent.remove()) {
+      Request request = unsent.element();
+      int batchBytes = batch.writerIndex();
+      try {
+        if (!(request instanceof Call<?> call) || call.canSend(nowNanos, nowMillis)) {
+          encodeRequest(request, batch);
+        }
+      } catch (RuntimeException | Error failure) {
+        ready.writeAndFlush(batch.writerIndex(batchBytes), ready.voidPromise());
+        if (!(request instanceof Call<?> call) || request.equals(inFlight.peekLast())) {
+          throw failure;
+        }
+        unsent.remove(call);
+        call.fail("cannot be encoded", failure);
+        return;
+      }
+    }
+    ready.writeAndFlush(batch, ready.voidPromise());
   }
 
   private void encodeRequest(Request request, ByteBuf batch) {
@@ -177,15 +234,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return getPendingCount() == 0 ? 0 : nowNanos - lastProgressNanos;
   }
 
-  /** Visits all pending calls, and removes the unsent ones that are complete afterwards. */
-  void visitCalls(Consumer<Call<?>> visitor) {
-    for (ArrayDeque<Request> requests : List.of(inFlight, unsent)) {
-      for (Request request : requests) {
-        if (request instanceof Call<?> call) {
-          visitor.accept(call);
-        }
+  /** Returns how long the oldest incomplete call may take to reach the server over a slow link. */
+  long getUploadAllowanceNanos() {
+    for (Request request : inFlight) {
+      if (request instanceof Call<?> call) {
+        long requestBytes = call.isDone() ? 0 : call.command.computeRequestBytes();
+        return TimeUnit.SECONDS.toNanos(requestBytes) / MIN_UPLOAD_BYTES_PER_SECOND;
       }
     }
+    return 0;
+  }
+
+  void removeDoneCalls() {
     unsent.removeIf(request -> request instanceof Call<?> call && call.isDone());
   }
 
@@ -195,11 +255,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     isClosed = true;
-    if (channel != null) {
-      channel.close();
-      channel = null;
+    Channel closing = channel;
+    channel = null;
+    try {
+      if (closing != null) {
+        closing.close();
+      }
+    } finally {
+      closeListener.accept(this, cause);
     }
-    closeListener.accept(this, cause);
     while (!inFlight.isEmpty()) {
       inFlight.remove().onConnectionClosed(true, cause);
     }
@@ -209,14 +273,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf in) throws IOException {
+  protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf in) {
     lastProgressNanos = System.nanoTime();
-    for (Reply reply; !isClosed && (reply = decoder.decode(in)) != null; ) {
-      Request request = inFlight.poll();
-      if (request == null) {
-        throw new IOException(address + " sent a reply without a request: " + reply);
+    try {
+      for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
+        Request request = inFlight.peek();
+        if (request == null) {
+          throw new IOException(address + " sent a reply without a request: " + reply);
+        }
+        Reply merged = request.mergeReply(reply);
+        if (merged != null) {
+          inFlight.remove().onReply(this, merged);
+        }
       }
-      request.onReply(this, reply);
+    } catch (IOException | RuntimeException | Error failure) {
+      // The rest of the input is lost. Netty's own handling allocates before it reports that.
+      close(failure);
+    }
+  }
+
+  private @Nullable Reply readReply(ByteBuf in) {
+    try {
+      return replyReader.readReply(in);
+    } catch (OutOfMemoryError failure) {
+      // A retry would fill the heap again.
+      if (inFlight.peek() instanceof Call<?> call) {
+        call.fail("got a reply that does not fit in the heap", failure);
+      }
+      throw failure;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +18,18 @@ final class Dispatcher {
   private static final long BATCH_DELAY_MILLIS = 1;
   private static final int MIN_DELAYED_BACKLOG_COUNT = 512;
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final String THREAD_ENDED_REASON =
+      "was cancelled because the client's I/O thread has terminated; create a new client";
 
   private final IoContext context;
 
   private final TopologyLoader topologyLoader;
   private final SlotRouter slotRouter;
   private final CallQueue awaitingTopology;
-  private final Runnable drainTask = this::drainInbox;
+  private final PendingCalls pendingCalls = new PendingCalls();
+  private final MemoryRetry.Action failureHandler = this::onTaskFailed;
+  private final Runnable drainTask = guardTask(this::drainInbox);
+  private final Runnable tickTask = guardTask(this::runTick);
 
   /** Publishes the first topology to submitting threads. */
   private volatile boolean hasTopology;
@@ -36,7 +42,9 @@ final class Dispatcher {
   private final Object inboxLock = new Object();
   private final ArrayDeque<Call<?>> inbox = new ArrayDeque<>();
   private boolean isDrainRequested;
-  private boolean isClosed;
+
+  /** Why no call is accepted any more, or null. */
+  private @Nullable String closeReason;
 
   Dispatcher(IoContext context, Supplier<LoadShedder> shedderFactory) {
     this.context = context;
@@ -82,17 +90,27 @@ final class Dispatcher {
    */
   private void addToInbox(Call<?> call) {
     boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
+    String reason;
+    Throwable cause = null;
     synchronized (inboxLock) {
-      if (!isClosed) {
-        inbox.add(call);
-        requestDrain(canDelay);
-        return;
+      reason = closeReason;
+      if (reason == null) {
+        try {
+          inbox.add(call);
+          requestDrain(canDelay);
+          return;
+        } catch (RuntimeException | Error failure) {
+          inbox.removeLastOccurrence(call);
+          isDrainRequested = false;
+          reason = "cannot be passed to the client's I/O thread";
+          cause = failure;
+        }
       }
     }
-    call.fail(CallQueue.CLOSED_REASON, null);
+    call.fail(reason, cause);
   }
 
-  /** The caller holds {@code inboxLock}, so the event loop has not been shut down. */
+  /** The caller holds {@code inboxLock}, so the client has not shut the event loop down. */
   private void requestDrain(boolean canDelay) {
     if (!canDelay && !isDrainRequested) {
       isDrainRequested = true;
@@ -105,34 +123,81 @@ final class Dispatcher {
   /** Thread-safe. Fails all calls, and returns when their callbacks have run. */
   void close() {
     synchronized (inboxLock) {
-      if (isClosed) {
+      if (closeReason != null) {
         return;
       }
-      isClosed = true;
+      closeReason = CallQueue.CLOSED_REASON;
     }
     Runnable failCalls =
         () -> {
-          routeInboxCalls(Integer.MAX_VALUE);
-          awaitingTopology.visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
+          failAllCalls(CallQueue.CLOSED_REASON, null);
           slotRouter.getRouters().forEach(GroupRouter::close);
         };
     context.eventLoop().submit(failCalls).syncUninterruptibly();
   }
 
+  /** Runs on the thread of {@code eventLoop}, which executes no further task. */
+  void onThreadEnded(EventLoop eventLoop) {
+    if (eventLoop.equals(context.eventLoop())) {
+      synchronized (inboxLock) {
+        closeReason = closeReason == null ? THREAD_ENDED_REASON : closeReason;
+      }
+      failAllCalls(THREAD_ENDED_REASON, null);
+    }
+  }
+
+  /** After an exception in {@code task}, no timer or drain may be left to end the calls. */
+  private Runnable guardTask(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error failure) {
+        MemoryRetry.runUntilAllocated(failureHandler, failure);
+      }
+    };
+  }
+
+  private void onTaskFailed(@Nullable Throwable failure) {
+    isTickScheduled = false;
+    failAllCalls("was cancelled by an error on the client's I/O thread", failure);
+  }
+
+  private void failAllCalls(String reason, @Nullable Throwable cause) {
+    synchronized (inboxLock) {
+      while (!inbox.isEmpty()) {
+        pendingCalls.add(inbox.remove());
+      }
+      isDrainRequested = false;
+    }
+    for (Call<?> call; (call = pendingCalls.findFirst()) != null; ) {
+      call.fail(reason, cause);
+    }
+    removeDoneCalls();
+  }
+
+  private void removeDoneCalls() {
+    awaitingTopology.removeDoneCalls();
+    slotRouter.getRouters().forEach(GroupRouter::removeDoneCalls);
+  }
+
   /** Unlike a submitted task, a scheduled one lets the event loop read replies first. */
   private void drainInbox() {
-    if (routeInboxCalls(MAX_CALLS_PER_PASS)) {
+    if (routeInboxCalls()) {
       context.eventLoop().schedule(drainTask, 0, TimeUnit.NANOSECONDS);
     }
   }
 
-  /** Routes up to {@code maxCallCount} calls, and returns whether it left some in the inbox. */
-  private boolean routeInboxCalls(int maxCallCount) {
+  /**
+   * Routes up to {@link #MAX_CALLS_PER_PASS} calls, and returns whether it left some in the inbox.
+   */
+  private boolean routeInboxCalls() {
     List<Call<?>> calls = new ArrayList<>();
     boolean hasMoreCalls;
     synchronized (inboxLock) {
-      while (calls.size() < maxCallCount && !inbox.isEmpty()) {
-        calls.add(inbox.remove());
+      while (calls.size() < MAX_CALLS_PER_PASS && !inbox.isEmpty()) {
+        Call<?> call = inbox.remove();
+        pendingCalls.add(call);
+        calls.add(call);
       }
       hasMoreCalls = !inbox.isEmpty();
       isDrainRequested = hasMoreCalls;
@@ -165,7 +230,7 @@ final class Dispatcher {
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      context.eventLoop().schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      context.eventLoop().schedule(tickTask, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -174,11 +239,12 @@ final class Dispatcher {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextDeadlineScanNanos >= 0) {
       nextDeadlineScanNanos = nowNanos + MAX_DEADLINE_SCAN_INTERVAL_NANOS;
-      awaitingTopology.visitCalls(
-          call -> checkDeadline(call, nowNanos, topologyLoader.getLastFailure()));
-      for (GroupRouter router : slotRouter.getRouters()) {
-        router.visitCalls(call -> checkDeadline(call, nowNanos, router.getRoutingFailure()));
+      for (Call<?> call = pendingCalls.findFirst(); call != null; ) {
+        Call<?> next = call.nextPending;
+        checkDeadline(call, nowNanos);
+        call = next;
       }
+      removeDoneCalls();
     }
     boolean isBusy = !awaitingTopology.isEmpty();
     if (isBusy) {
@@ -187,14 +253,14 @@ final class Dispatcher {
     for (GroupRouter router : slotRouter.getRouters()) {
       isBusy |= router.runTick(nowNanos);
     }
-    if (isBusy) {
+    if (isBusy || pendingCalls.findFirst() != null) {
       scheduleTick();
     }
   }
 
-  private void checkDeadline(Call<?> call, long nowNanos, @Nullable Throwable routingFailure) {
+  private void checkDeadline(Call<?> call, long nowNanos) {
     if (nowNanos - call.deadlineNanos >= 0) {
-      call.expire(routingFailure);
+      call.expire(topologyLoader.getLastFailure());
     } else {
       trackDeadline(call);
     }

@@ -18,7 +18,6 @@ final class FeedStarter {
   private static final int ROUND_COUNT = 3;
 
   private static final long RETRY_DELAY_MILLIS = 5;
-  private static final String[] KEYS_BY_SLOT = createKeys();
 
   private final Function<Command<ChangeBatch>, CompletableFuture<ChangeBatch>> submitter;
   private final int copySlot;
@@ -85,20 +84,9 @@ final class FeedStarter {
           first < coveredSlots.length() ? coveredSlots.nextSetBit(first) : HashSlots.SLOT_COUNT;
       replies.add(
           submitter.apply(
-              ChangeFeed.createCommand(KEYS_BY_SLOT[(first + end) / 2], "NOW", 0, copySlot)));
+              ChangeFeed.createCommand(SlotKeys.getKey((first + end) / 2), "NOW", 0, copySlot)));
       first = coveredSlots.nextClearBit(end);
     }
     return replies;
-  }
-
-  private static String[] createKeys() {
-    String[] keys = new String[HashSlots.SLOT_COUNT];
-    for (int number = 0, missingCount = keys.length; missingCount > 0; number++) {
-      String key = Integer.toString(number);
-      int slot = HashSlots.computeSlot(Arguments.encode(key));
-      missingCount -= keys[slot] == null ? 1 : 0;
-      keys[slot] = key;
-    }
-    return keys;
   }
 }

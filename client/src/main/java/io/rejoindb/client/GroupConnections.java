@@ -116,6 +116,7 @@ final class GroupConnections {
       boolean isStale =
           isCurrent
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
+                  && silenceNanos > SILENCE_TIMEOUT_NANOS + connection.getUploadAllowanceNanos()
               : silenceNanos > ProbeDelay.MIN_NANOS || connection.getPendingCount() == 0;
       if (isStale) {
         connection.close(new IOException(connection.address + " does not answer"));
@@ -123,8 +124,8 @@ final class GroupConnections {
     }
   }
 
-  void visitCalls(Consumer<Call<?>> visitor) {
-    openConnections.forEach(connection -> connection.visitCalls(visitor));
+  void removeDoneCalls() {
+    openConnections.forEach(Connection::removeDoneCalls);
   }
 
   void closeAll() {

@@ -41,6 +41,10 @@ final class GroupRefresher {
   }
 
   void onCallSucceeded() {
+    markStale();
+  }
+
+  private void markStale() {
     if (!isStale) {
       isStale = true;
       deadlineNanos = System.nanoTime() + maxDelayNanos;
@@ -56,17 +60,20 @@ final class GroupRefresher {
     }
   }
 
-  void refreshIfOverdue(long nowNanos) {
-    if (isStale && nowNanos - deadlineNanos >= 0) {
-      isStale = false;
-      connections.findLeaderConnection().ifPresent(this::sendRequests);
-    }
+  boolean isOverdue(long nowNanos) {
+    return isStale && nowNanos - deadlineNanos >= 0;
   }
 
-  private void sendRequests(Connection connection) {
+  void cancelRefresh() {
+    isStale = false;
+  }
+
+  /** Refreshes at a confirmed leader. The refresh is due again if {@code connection} closes. */
+  void sendRequests(Connection connection) {
     isStale = false;
     connection.send(
-        Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark));
+        Request.createInternal(
+            ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark, this::markStale));
     long nowNanos = System.nanoTime();
     if (nowNanos - nextStandbyRefreshNanos >= 0) {
       nextStandbyRefreshNanos =

@@ -38,6 +38,10 @@ final class GroupRouter implements LeaderSearch.Listener {
   private final Set<ServerAddress> members = new LinkedHashSet<>();
 
   private @Nullable ServerAddress leader;
+
+  /** Whether {@link #leader} has served a call or probe, so its watermark covers earlier writes. */
+  private boolean isLeaderConfirmed;
+
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
   private long nextProbeNanos = System.nanoTime();
@@ -77,7 +81,9 @@ final class GroupRouter implements LeaderSearch.Listener {
     }
     Connection connection = connections.getOrOpen(call.getTrafficClass(), leader);
     connection.send(call);
-    refresher.onCallSent(connection, call.startNanos);
+    if (isLeaderConfirmed) {
+      refresher.onCallSent(connection, call.startNanos);
+    }
   }
 
   void redirect(Call<?> call, ServerAddress source, Reply.SimpleError moved) {
@@ -121,6 +127,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   void onCallSucceeded(ServerAddress source) {
     refresher.onCallSucceeded();
+    isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(System.nanoTime());
       postponeSearch();
@@ -152,6 +159,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     postponeSearch();
     routingFailure = null;
     setLeader(address);
+    isLeaderConfirmed = true;
     connections.closeStaleConnections(System.nanoTime());
   }
 
@@ -161,6 +169,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       routingFailure = rejection;
       if (rejection.getCode().equals("ROLLEDBACK")) {
         awaitingLeader.drainTo(call -> call.fail(rejection));
+        cancelRefresh();
       }
     } else if (routingFailure == null) {
       routingFailure = cause;
@@ -179,6 +188,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       return;
     }
     leader = address;
+    isLeaderConfirmed = false;
     stopSearch(); // It would never probe the former leader.
     connections.onLeaderChanged();
     shedder.onLeaderChanged(System.nanoTime());
@@ -221,10 +231,13 @@ final class GroupRouter implements LeaderSearch.Listener {
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }
-    refresher.refreshIfOverdue(nowNanos);
     shedder.updateLimit(nowNanos);
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
+    if (refresher.isOverdue(nowNanos)) {
+      refreshWatermark(hasCalls);
+      hasCalls = true;
+    }
     if (!hasCalls) {
       stopSearch();
     } else if (search != null && search.needsAddresses(nowNanos, 2 * probeDelayNanos)) {
@@ -234,19 +247,38 @@ final class GroupRouter implements LeaderSearch.Listener {
     return hasCalls || refresher.isStale() || shedder.isShedding();
   }
 
+  /** Without a confirmed leader it starts a search, unless pending calls will find one. */
+  private void refreshWatermark(boolean hasCalls) {
+    ServerAddress current = leader;
+    if (current != null && isLeaderConfirmed) {
+      refresher.sendRequests(
+          connections
+              .findLeaderConnection()
+              .orElseGet(() -> connections.getOrOpen(TrafficClass.READ, current)));
+    } else if (!hasCalls && (current != null || search == null)) {
+      setLeader(null);
+      startSearch();
+    }
+  }
+
   void drainWaitingCalls(Consumer<Call<?>> consumer) {
     awaitingLeader.drainTo(consumer);
   }
 
-  void visitCalls(Consumer<Call<?>> visitor) {
-    awaitingLeader.visitCalls(visitor);
-    inBackoff.visitCalls(visitor);
-    connections.visitCalls(visitor);
+  /** Stops waiting for a watermark, because the group may never have a leader again. */
+  void cancelRefresh() {
+    refresher.cancelRefresh();
+  }
+
+  void removeDoneCalls() {
+    awaitingLeader.removeDoneCalls();
+    inBackoff.removeDoneCalls();
+    connections.removeDoneCalls();
   }
 
   void close() {
-    visitCalls(call -> call.fail(CallQueue.CLOSED_REASON, null));
     stopSearch();
     connections.closeAll();
+    cancelRefresh();
   }
 }

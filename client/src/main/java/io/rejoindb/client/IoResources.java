@@ -16,33 +16,53 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The threads of one client. All are daemon threads, and start on first use. */
 final class IoResources implements AutoCloseable {
   private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(200);
 
-  private final EventLoopGroup eventLoopGroup;
+  /** Each has one event loop. */
+  private final List<EventLoopGroup> eventLoopGroups = new ArrayList<>();
+
   private final ExecutorService lookupExecutor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("rejoindb-client-lookup", true));
   private final HostResolver hostResolver =
       new HostResolver(new CacheBypassingNameService(), MIN_LOOKUP_INTERVAL);
 
-  @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
-  IoResources(int ioThreadCount) {
+  /** {@code threadEndListener} runs last on each I/O thread, also if an error has ended it. */
+  IoResources(int ioThreadCount, Consumer<EventLoop> threadEndListener) {
     DefaultThreadFactory threadFactory = new DefaultThreadFactory("rejoindb-client-io", true);
-    // A conditional expression would have the type of a superclass that only Netty 4.2 has.
-    if (Epoll.isAvailable()) {
-      eventLoopGroup = new EpollEventLoopGroup(ioThreadCount, threadFactory);
-    } else {
-      eventLoopGroup = new NioEventLoopGroup(ioThreadCount, threadFactory);
+    for (int index = 0; index < ioThreadCount; index++) {
+      int groupIndex = index;
+      MemoryRetry.Action endAction =
+          failure -> threadEndListener.accept(eventLoopGroups.get(groupIndex).next());
+      eventLoopGroups.add(
+          createEventLoopGroup(task -> threadFactory.newThread(() -> runThread(task, endAction))));
     }
   }
 
+  private static void runThread(Runnable task, MemoryRetry.Action endAction) {
+    try {
+      task.run();
+    } finally {
+      MemoryRetry.runUntilAllocated(endAction, null);
+    }
+  }
+
+  @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 selects, lacks the replacement.
+  private static EventLoopGroup createEventLoopGroup(ThreadFactory threadFactory) {
+    // A conditional expression would have the type of a superclass that only Netty 4.2 has.
+    if (Epoll.isAvailable()) {
+      return new EpollEventLoopGroup(1, threadFactory);
+    }
+    return new NioEventLoopGroup(1, threadFactory);
+  }
+
   List<EventLoop> getEventLoops() {
-    List<EventLoop> eventLoops = new ArrayList<>();
-    eventLoopGroup.forEach(executor -> eventLoops.add((EventLoop) executor));
-    return eventLoops;
+    return eventLoopGroups.stream().map(EventLoopGroup::next).toList();
   }
 
   Class<? extends Channel> getChannelClass() {
@@ -62,6 +82,7 @@ final class IoResources implements AutoCloseable {
   public void close() {
     lookupExecutor.shutdownNow();
     hostResolver.close();
-    eventLoopGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    eventLoopGroups.forEach(group -> group.shutdownGracefully(0, 5, TimeUnit.SECONDS));
+    eventLoopGroups.forEach(group -> group.terminationFuture().syncUninterruptibly());
   }
 }

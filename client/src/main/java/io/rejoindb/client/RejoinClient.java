@@ -40,7 +40,7 @@ public final class RejoinClient implements AutoCloseable {
     this.settings = settings;
     this.identity = identity;
     this.ioThreadCount = ioThreadCount;
-    this.resources = new IoResources(2 * ioThreadCount);
+    this.resources = new IoResources(2 * ioThreadCount, this::onThreadEnded);
     LongAdder unansweredCount = new LongAdder();
     this.dispatchers =
         IntStream.range(0, 2 * ioThreadCount)
@@ -62,6 +62,11 @@ public final class RejoinClient implements AutoCloseable {
         () ->
             new LoadShedder(
                 settings.maxQueuedCalls(), hasLargeCalls, unansweredCount, System.nanoTime()));
+  }
+
+  private void onThreadEnded(EventLoop eventLoop) {
+    dispatchers.forEach(dispatcher -> dispatcher.onThreadEnded(eventLoop));
+    feedDispatchers.forEach(dispatcher -> dispatcher.onThreadEnded(eventLoop));
   }
 
   public static ClientBuilder builder() {

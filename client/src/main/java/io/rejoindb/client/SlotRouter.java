@@ -7,7 +7,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The router of each slot's presumed owner, for one I/O thread. */
 final class SlotRouter {
@@ -44,10 +46,16 @@ final class SlotRouter {
   }
 
   void setTopology(List<GroupLayout> ranges) {
-    groupCount = (int) ranges.stream().mapToInt(GroupLayout::groupId).distinct().count();
+    Set<Integer> groupIds = ranges.stream().map(GroupLayout::groupId).collect(Collectors.toSet());
+    groupCount = groupIds.size();
     ranges.forEach(this::assignRange);
     // A removed group never gets a leader again.
     getRouters().forEach(router -> router.drainWaitingCalls(this::route));
+    routersByGroup.forEach((groupId, router) -> {
+      if (!groupIds.contains(groupId)) {
+        router.cancelRefresh();
+      }
+    });
   }
 
   /** Follows an {@code OTHERGROUP} reply to {@code call}. */

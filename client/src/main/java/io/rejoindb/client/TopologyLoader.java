@@ -48,12 +48,12 @@ final class TopologyLoader {
       return;
     }
     lastStartNanos = nowNanos;
-    isSupplierRunning = true;
     CompletableFuture.supplyAsync(
             () ->
                 context.settings().seedSupplier().get().stream().map(ServerAddress::parse).toList(),
             context.resources().getLookupExecutor())
         .whenCompleteAsync(this::onSeedsSupplied, context.eventLoop());
+    isSupplierRunning = true;
   }
 
   private void onSeedsSupplied(@Nullable List<ServerAddress> seeds, @Nullable Throwable failure) {
@@ -67,8 +67,8 @@ final class TopologyLoader {
     sources.forEach(this::loadFrom);
   }
 
-  private static List<ServerAddress> drawSample(List<ServerAddress> addresses, int sampleSize) {
-    List<ServerAddress> shuffled = new ArrayList<>(addresses);
+  private static <T> List<T> drawSample(List<T> addresses, int sampleSize) {
+    List<T> shuffled = new ArrayList<>(addresses);
     Collections.shuffle(shuffled);
     return shuffled.subList(0, Math.min(sampleSize, shuffled.size()));
   }
@@ -79,7 +79,8 @@ final class TopologyLoader {
     connection.open(
         context.identity().getClusterId().isPresent()
             ? List.<byte[][]>of(context.identity().createSessionRequest())
-            : List.of());
+            : List.of(),
+        ips -> drawSample(ips, ips.size()));
     connection.send(Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, this::checkCluster));
     connection.send(
         Request.createInternal(

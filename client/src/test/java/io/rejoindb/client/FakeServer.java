@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ServerSocketFactory;
 
 /** A scripted member of a cluster in which one group has all slots. */
 final class FakeServer implements AutoCloseable {
@@ -41,15 +42,21 @@ final class FakeServer implements AutoCloseable {
   volatile FakeServer leader = this;
   volatile FakeServer standby;
   volatile int groupId;
+  volatile long commitIndex = 7;
   volatile String clusterId = "cluster";
 
   /** While set, data requests and probes get no reply. */
   volatile boolean isSilent;
 
-  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
 
   FakeServer() throws IOException {
+    this(ServerSocketFactory.getDefault());
+  }
+
+  FakeServer(ServerSocketFactory socketFactory) throws IOException {
+    listener = socketFactory.createServerSocket(0, 50, InetAddress.getLoopbackAddress());
     new Thread(this::acceptConnections).start();
   }
 
@@ -130,7 +137,7 @@ final class FakeServer implements AutoCloseable {
               Reply.integer(0),
               Reply.bulk("history"),
               Reply.integer(1),
-              Reply.integer(7));
+              Reply.integer(commitIndex));
       case "RJ.STANDBY" ->
           standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
       case "CLIENT" -> Reply.OK;

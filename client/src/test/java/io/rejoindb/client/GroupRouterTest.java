@@ -17,7 +17,7 @@ class GroupRouterTest {
   private static final int MAX_TICK_COUNT = 1_000;
 
   private long nowNanos = System.nanoTime();
-  private final IoResources resources = new IoResources(1);
+  private final IoResources resources = new IoResources(1, eventLoop -> {});
   private final LoadShedder shedder = new LoadShedder(CAPACITY, false, new LongAdder(), nowNanos);
   private final GroupRouter router = createRouter();
 

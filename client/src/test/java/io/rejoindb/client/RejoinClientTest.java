@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -98,6 +101,48 @@ class RejoinClientTest {
 
       assertThat(idleClient.execute(WRITE)).isOne();
       assertThat(added.sessionRequests).contains(List.of("RJ.SESSION", "cluster", "7"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readWithASlotFollowsThatSlot(boolean hasMovedBeforeTheRead) throws IOException {
+    try (FakeServer added = new FakeServer()) {
+      Reply redirect = Reply.error("OTHERGROUP 7 42 42 " + added.getAddress());
+      Reply absent = Reply.integer(0);
+      first.script.addAll(
+          List.of(hasMovedBeforeTheRead ? redirect : absent, Reply.integer(10), redirect));
+      added.script.addAll(List.of(absent, Reply.integer(20), absent));
+
+      assertThat(client.execute(Command.read(Arguments.encodeAll("SCAN", "0")).withSlot(42)))
+          .isEqualTo(Reply.integer(20));
+
+      assertThat(HashSlots.computeSlot(Arguments.encode(added.dataRequests.get(0).get(1))))
+          .isEqualTo(42);
+    }
+  }
+
+  @Test
+  void idleClientRefreshesItsWatermarkAtTheSuccessorOfAFailedLeader() throws Exception {
+    third.commitIndex = 123;
+    client.execute(WRITE);
+    first.close();
+    electLeader(third);
+
+    waitUntil(() -> client.getWatermarks().contains(new Watermark(0, "history", 1, 123)));
+
+    assertThat(third.dataRequests).isEmpty();
+  }
+
+  @Test
+  void triesEveryIpAddressOfASeed() throws IOException {
+    Files.writeString(
+        Path.of(System.getProperty("jdk.net.hosts.file")),
+        "127.0.0.2 seeds.test\n127.0.0.1 seeds.test\n");
+    String seed = first.getAddress().replace("127.0.0.1", "seeds.test");
+
+    try (RejoinClient named = createBuilder().seeds(seed).build()) {
+      assertThat(named.execute(WRITE)).isOne();
     }
   }
 

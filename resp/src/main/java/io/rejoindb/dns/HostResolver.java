@@ -142,7 +142,7 @@ public final class HostResolver implements AutoCloseable {
       try {
         lastAddresses = nameService.lookUpName(name, lookupIndex);
         result.complete(lastAddresses);
-      } catch (UnknownHostException | RuntimeException failure) {
+      } catch (UnknownHostException | RuntimeException | Error failure) {
         result.completeExceptionally(failure);
       }
     }

@@ -1,0 +1,39 @@
+package io.rejoindb.client;
+
+import io.netty.buffer.ByteBuf;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.ReplyDecoder;
+import java.lang.ref.SoftReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the replies of one connection. A partial reply never keeps the heap full: it is dropped
+ * if decoding throws, and between two reads a large one is only softly reachable.
+ */
+final class ReplyReader {
+  private static final int MAX_STRONGLY_REACHABLE_BYTES = 1 << 20;
+
+  private @Nullable ReplyDecoder decoder = new ReplyDecoder();
+  private final SoftReference<ReplyDecoder> softDecoder = new SoftReference<>(decoder);
+  private long partialReplyBytes;
+
+  /**
+   * See {@link ReplyDecoder#decode}. Nothing can be read after an exception.
+   *
+   * @throws OutOfMemoryError if the reply does not fit in the heap
+   */
+  @Nullable Reply readReply(ByteBuf in) {
+    ReplyDecoder current = decoder != null ? decoder : softDecoder.get();
+    if (current == null) {
+      throw new OutOfMemoryError("the heap was full after " + partialReplyBytes + " reply bytes");
+    }
+    decoder = null;
+    int inputBytes = in.readableBytes();
+    Reply reply = current.decode(in);
+    partialReplyBytes = reply == null ? partialReplyBytes + inputBytes : 0;
+    if (partialReplyBytes <= MAX_STRONGLY_REACHABLE_BYTES) {
+      decoder = current;
+    }
+    return reply;
+  }
+}
