@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.log.Log;
+import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
@@ -37,6 +38,22 @@ record DataDirectory(Disk disk, String path) {
 
   String getStorePath() {
     return Disk.join(path, "store");
+  }
+
+  /**
+   * Returns whether the store has no file and the log no entry, as after an interrupted creation.
+   */
+  boolean isUnused(LogOptions options) throws IOException {
+    if (disk.isDirectory(getStorePath()) && !disk.list(getStorePath()).isEmpty()) {
+      return false;
+    }
+    try {
+      LogRange range = LogReader.openReadOnly(disk, getLogPath(), options).getRange();
+      return range.lastIndex().equals(LogIndex.ZERO);
+    } catch (CorruptDataException _) {
+      // A creation writes one segment, and records it only after its first batch.
+      return !disk.isDirectory(getLogPath()) || disk.list(getLogPath()).size() <= 1;
+    }
   }
 
   /**

@@ -407,6 +407,11 @@ public final class Volume implements ImageProvider, Closeable {
     }
 
     @Override
+    public boolean isUnused(String path) throws IOException {
+      return new DataDirectory(disk, path).isUnused(options.log());
+    }
+
+    @Override
     public OpenData open(String path) throws IOException {
       return OpenData.open(
           new DataDirectory(disk, path),

@@ -161,6 +161,11 @@ public final class WitnessVolume implements Closeable {
     }
 
     @Override
+    public boolean isUnused(String path) throws IOException {
+      return new DataDirectory(disk, path).isUnused(options);
+    }
+
+    @Override
     public Log open(String path) throws IOException {
       Log log =
           Log.open(disk, new DataDirectory(disk, path).getLogPath(), options, random.nextLong());

@@ -116,8 +116,9 @@ class ImageTest {
   void aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled() throws IOException {
     stageImage(source.volume.exportImage(true));
     String logDirectory = "data-2/log";
-    Path segment =
-        target.directory.resolve(logDirectory).resolve(target.disk.list(logDirectory).getLast());
+    List<String> segmentNames =
+        target.disk.list(logDirectory).stream().filter(name -> name.endsWith(".log")).toList();
+    Path segment = target.directory.resolve(logDirectory).resolve(segmentNames.getLast());
     byte[] contents = Files.readAllBytes(segment);
     int lastUsedOffset = contents.length - 1;
     while (contents[lastUsedOffset] == 0) {

@@ -102,7 +102,7 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
-  public boolean isDirectory(String path) {
+  public boolean isDirectory(String path) throws IOException {
     return disk.isDirectory(path);
   }
 

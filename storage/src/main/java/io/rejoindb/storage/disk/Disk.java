@@ -36,7 +36,7 @@ public interface Disk {
   /** Returns the names in {@code directory} in ascending order. */
   List<String> list(String directory) throws IOException;
 
-  /** Returns whether {@code path} is an existing directory. */
+  /** Returns whether {@code path} is an existing directory. An I/O error is thrown. */
   boolean isDirectory(String path) throws IOException;
 
   /**

@@ -11,7 +11,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +57,9 @@ public final class LocalDisk implements Disk, AutoCloseable {
     LocalDisk disk = openWithoutLock(directory);
     try {
       disk.directoryHandle.lockDirectory(directory);
-      if (Files.isRegularFile(disk.resolve(LOCK_FILE))) {
+      if (findAttributes(disk.resolve(LOCK_FILE))
+          .filter(BasicFileAttributes::isRegularFile)
+          .isPresent()) {
         disk.fileLock = PathHandle.lockFileForReading(disk.resolve(LOCK_FILE), directory);
       }
       return disk;
@@ -67,7 +71,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   /** Opens an existing directory only for reading. Another process may be modifying it. */
   public static LocalDisk openWithoutLock(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString(), null, "volume is not a directory");
     }
     return new LocalDisk(directory.toAbsolutePath(), PathHandle.openDirectory(directory));
@@ -132,8 +136,21 @@ public final class LocalDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public boolean isDirectory(String path) {
-    return Files.isDirectory(resolve(path));
+  public boolean isDirectory(String path) throws IOException {
+    return isDirectory(resolve(path));
+  }
+
+  private static boolean isDirectory(Path path) throws IOException {
+    return findAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
+  }
+
+  /** Only ENOENT means absence. {@link Files#isDirectory} returns false for every I/O error. */
+  private static Optional<BasicFileAttributes> findAttributes(Path path) throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

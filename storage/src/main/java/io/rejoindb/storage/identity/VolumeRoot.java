@@ -8,6 +8,7 @@ import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class VolumeRoot {
   public interface DataFormat<T> {
     /** Fills the new, empty {@code directory}. */
     void create(String directory) throws IOException;
+
+    /** Returns whether {@code directory} holds no more than {@link #create} writes. */
+    boolean isUnused(String directory) throws IOException;
 
     /** Opens {@code directory}, or throws {@link CorruptDataException} with nothing left open. */
     T open(String directory) throws IOException;
@@ -95,10 +99,12 @@ public final class VolumeRoot {
       setDataAside();
       return createAndOpen(format);
     } catch (DiskFullException full) {
-      // After an interrupted save, one identity copy still names the replaced directory.
-      save(identity);
-      deleteReplacedData();
-      disk.deleteRecursively(getStagingDirectory());
+      if (identity.dataCreated()) {
+        // After an interrupted save, one identity copy still names the replaced directory.
+        save(identity);
+        deleteReplacedData();
+        disk.deleteRecursively(getStagingDirectory());
+      }
       throw full;
     }
   }
@@ -174,11 +180,10 @@ public final class VolumeRoot {
   private <T> T createAndOpen(DataFormat<T> format) throws IOException {
     String directory = identity.getDataDirectory();
     if (!identity.dataCreated()) {
-      long previousNumber = identity.dataNumber() - 1;
-      if (disk.isDirectory(DATA_PREFIX + previousNumber)) {
-        disk.rename(DATA_PREFIX + previousNumber, SET_ASIDE_PREFIX + previousNumber);
+      if (disk.isDirectory(directory) && format.isUnused(directory)) {
+        disk.deleteRecursively(directory);
       }
-      disk.deleteRecursively(directory);
+      renameDataDirectories();
       disk.createDirectory(directory);
       format.create(directory);
       disk.syncDirectory(directory);
@@ -186,6 +191,25 @@ public final class VolumeRoot {
       save(new Identity(identity.owner(), identity.dataNumber(), true, identity.state()));
     }
     return format.open(directory);
+  }
+
+  /**
+   * Sets every data directory aside. In a copy whose identity and data are from different moments,
+   * one that looks replaced or staged may be the only one.
+   */
+  private void renameDataDirectories() throws IOException {
+    List<String> names = disk.list(Disk.ROOT);
+    for (String name : names) {
+      Matcher data = DATA_NAME.matcher(name);
+      if (data.matches()) {
+        String target = SET_ASIDE_PREFIX + data.group(1);
+        for (int suffix = 2; names.contains(target); suffix++) {
+          target = SET_ASIDE_PREFIX + data.group(1) + "." + suffix;
+        }
+        disk.rename(name, target);
+        disk.syncDirectory(Disk.ROOT);
+      }
+    }
   }
 
   private synchronized void saveFormat(GroupFormat format) throws IOException {

@@ -62,18 +62,25 @@ public final class Log extends LogReader implements Closeable {
             pool,
             first);
     log.startSegment(first, base.index().next(), List.of());
+    disk.syncDirectory(directory);
     return log;
   }
 
   /**
    * Opens and syncs an existing log, dropping a torn tail.
    *
-   * @throws CorruptDataException if the newest segment is damaged before its last batch
+   * @throws CorruptDataException if the newest segment is lost, or damaged before its last batch
    */
   public static Log open(Disk disk, String directory, LogOptions options, long saltSeed)
       throws IOException {
     LogTail tail = LogTail.scan(disk, directory, options);
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
+    // An earlier build, or a process that ended within a roll, has not recorded this segment.
+    NewestSegmentFile newestFile = new NewestSegmentFile(disk, directory);
+    if (newestFile.readNumber() < live.getLast().number()) {
+      newestFile.writeNumber(live.getLast());
+      disk.syncDirectory(directory);
+    }
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
     tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
@@ -249,6 +256,7 @@ public final class Log extends LogReader implements Closeable {
       next.close();
       throw failure;
     }
+    new NewestSegmentFile(disk, directory).writeNumber(next.getId());
   }
 
   private synchronized void publishEntries(List<LogEntry> entries) {

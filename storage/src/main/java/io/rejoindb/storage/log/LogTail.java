@@ -32,6 +32,8 @@ record LogTail(
       throw new CorruptDataException(directory + " is missing");
     }
     disk.syncDirectory(directory);
+    // This precedes the listing, because another process may be appending to the log.
+    long newestNumber = new NewestSegmentFile(disk, directory).readNumber();
     List<SegmentId> files =
         disk.list(directory).stream()
             .map(SegmentId::parseFileName)
@@ -47,6 +49,10 @@ record LogTail(
                   LocalDisk.BLOCK_SIZE)
               .asByteBuffer();
       for (SegmentId id : files.reversed()) {
+        if (id.number() < newestNumber) {
+          throw new CorruptDataException(
+              directory + " has lost its segment " + newestNumber + ", or its first batch");
+        }
         try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0, buffer)) {
           LogTail tail = readTail(reader, id, files);
           if (tail != null) {

@@ -158,8 +158,11 @@ class LogTest {
   void aTornReplacementLeavesTheOldSuffixWhole() throws IOException {
     List<LogEntry> original = createEntries(1, 1, 5, 100);
     log.append(original);
+    Path newestFile = directory.resolve("log/newest-segment");
+    byte[] newestBefore = Files.readAllBytes(newestFile);
     log.append(createEntries(2, 3, 3, 100));
     flipBit(getSegmentPath(1), 200);
+    Files.write(newestFile, newestBefore); // It is written only after the batch is synced.
     reopen();
     assertThat(readAll(log)).isEqualTo(original);
   }
