@@ -207,7 +207,7 @@ public final class FakeCluster implements ProcessGateway {
                 process.state,
                 process.detail,
                 cores,
-                null,
+                process.snapshotCopy,
                 process.traffic,
                 process.usage,
                 process.configuration,

@@ -45,6 +45,8 @@ public final class FakeProcess {
   public boolean proven;
   public History history;
   public HistoryId planId;
+  public MemberName heardLeader;
+  public ProcessStatus.SnapshotCopy snapshotCopy;
   public Membership membership;
   public Term term = new Term(1);
   public long lastIndex;
@@ -102,7 +104,7 @@ public final class FakeProcess {
         getPosition(),
         proven ? new AdmissionRecord(getPosition(), generations) : null,
         planId,
-        null,
+        heardLeader,
         List.of(),
         flags,
         null,

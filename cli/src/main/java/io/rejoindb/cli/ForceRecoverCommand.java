@@ -7,9 +7,11 @@ import io.rejoindb.admin.operation.ForcedRecovery.Outcome;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "force-recover",
     description = {
       "Restart a group from its best surviving log. ACKNOWLEDGED WRITES MAY BE LOST.",
-      "For a group with fewer than a majority of intact volumes. Start a majority of its members first, on empty volumes if need be. Can be run again after an interruption."
+      "For a group with fewer than a majority of intact volumes. Start its members first, on empty volumes if need be. Can be run again after an interruption."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ForceRecoverCommand implements Callable<Integer> {
@@ -37,6 +39,12 @@ final class ForceRecoverCommand implements Callable<Integer> {
       description =
           "The group. Repeatable. Default: each group for which status suggests force-recover.")
   List<GroupId> groups = new ArrayList<>();
+
+  @Option(
+      names = "--lost-member",
+      paramLabel = "NAME",
+      description = "Do not wait for this member, whose volume is gone for good. Repeatable.")
+  List<MemberName> lostMembers = new ArrayList<>();
 
   @Option(
       names = "--accept-data-loss",
@@ -57,7 +65,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
       throw new ConfigException("force-recover requires --accept-data-loss");
     }
     AdminClient client = cluster.openClient();
-    ForcedRecovery recovery = new ForcedRecovery(client);
+    ForcedRecovery recovery = new ForcedRecovery(client, Set.copyOf(lostMembers));
     List<GroupId> selectedGroups =
         groups.isEmpty()
             ? recovery.findEligibleGroups()

@@ -6,17 +6,17 @@ import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
-import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -26,9 +26,18 @@ public final class ForcedRecovery {
   public record Outcome(GroupId group, String detail) {}
 
   private final AdminClient client;
+  private final Set<MemberName> lostMembers;
 
-  public ForcedRecovery(AdminClient client) {
+  /**
+   * Creates the operation.
+   *
+   * @param lostMembers data members whose logs it does not wait for
+   * @throws AdminException for a name that is not a data member's
+   */
+  public ForcedRecovery(AdminClient client, Set<MemberName> lostMembers) {
+    lostMembers.forEach(client::getGroupOf);
     this.client = client;
+    this.lostMembers = Set.copyOf(lostMembers);
   }
 
   /** Returns the groups that only their lost volumes or a forced recovery can bring back. */
@@ -37,6 +46,7 @@ public final class ForcedRecovery {
         .filter(group ->
             group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
                 || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK)
+        .filter(group -> group.waitingFor().isEmpty())
         .map(GroupStatus::id)
         .toList();
   }
@@ -66,8 +76,22 @@ public final class ForcedRecovery {
   private String recoverGroup(GroupId group, Poller poller) {
     while (true) {
       GroupView view = client.observeGroup(group);
-      if (view.findLeader().isPresent()) {
+      ForcedRecoveryCheck check = new ForcedRecoveryCheck(view, lostMembers);
+      if (view.findLeader().isEmpty()) {
+        check.refuseUnknownState();
+      }
+      if (view.findLeader().isPresent() || hearsFromLeader(view)) {
+        // The group may acknowledge writes now, and the operator has not accepted their loss.
+        if (view.findLeader().isEmpty()) {
+          client.waitUntil(List.of(group), GroupStatus::hasLeader, poller);
+        }
         return "Group " + group + " is available; nothing was changed.";
+      }
+      Optional<String> awaited =
+          check.findAwaitedLog().or(() -> check.findAwaitedRecovery(findBestLog(view)));
+      if (awaited.isPresent()) {
+        poller.waitFor(awaited.get());
+        continue;
       }
       GroupView.Responder source = findBestLog(view);
       SlotClaims.checkRecoverySource(client, group, source.observation());
@@ -87,13 +111,12 @@ public final class ForcedRecovery {
     }
   }
 
+  private static boolean hearsFromLeader(GroupView view) {
+    return view.getResponders().stream().anyMatch(responder -> responder.report().leader() != null);
+  }
+
   private static String describeMissingLogs(GroupView view) {
-    List<MemberName> names =
-        view.getSeats().stream()
-            .filter(seat -> !seat.isWitness())
-            .map(Seat::name)
-            .filter(name -> view.getObservation(name).findCore(view.group()).isEmpty())
-            .toList();
+    List<MemberName> names = view.listUnseenMembers();
     return names.isEmpty()
         ? ""
         : " %s reported no log, and may hold later writes; they set their data aside when they return."
@@ -106,13 +129,6 @@ public final class ForcedRecovery {
   }
 
   private static GroupView.Responder findBestLog(GroupView view) {
-    List<Observation> rejections = view.findDataObservations(Observation::isRejected);
-    if (!rejections.isEmpty()) {
-      throw new AdminException(
-          "%s is running and may have the best log of group %s, but gave no status (%s); repair that, or stop it"
-              .formatted(
-                  rejections.getFirst().name(), view.group(), rejections.getFirst().failure()));
-    }
     List<GroupView.Responder> logHolders =
         view.getResponders().stream()
             .filter(responder -> responder.report().kind() == MemberKind.DATA)

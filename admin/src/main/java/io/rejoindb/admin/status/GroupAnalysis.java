@@ -27,9 +27,17 @@ public final class GroupAnalysis {
       Set.of(
           RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
 
+  /** Obstacles that only the return of an unseen volume, or a forced recovery, removes. */
+  private static final Set<RecoveryObstacle.Kind> LOSS_KINDS =
+      Set.of(
+          RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES, RecoveryObstacle.Kind.BEHIND_WATERMARK);
+
   /** Obstacles that only point to what another member knows. */
   private static final Set<RecoveryObstacle.Kind> UNINFORMATIVE_KINDS =
       Set.of(RecoveryObstacle.Kind.YIELDING, RecoveryObstacle.Kind.NO_MEMBERSHIP);
+
+  private static final String EMPTY_VOLUME_ADVICE =
+      "Only if a volume is gone for good, start its member on an empty one.";
 
   private final GroupView view;
   private final List<GroupView.Responder> responders;
@@ -190,6 +198,9 @@ public final class GroupAnalysis {
   }
 
   private List<MemberName> findAwaitedMembers(@Nullable RecoveryObstacle obstacle) {
+    if (obstacle != null && LOSS_KINDS.contains(obstacle.kind())) {
+      return view.listUnseenMembers();
+    }
     if (obstacle != null && obstacle.kind() != RecoveryObstacle.Kind.NO_MEMBERSHIP) {
       return WAITING_KINDS.contains(obstacle.kind()) ? obstacle.members() : List.of();
     }
@@ -202,6 +213,14 @@ public final class GroupAnalysis {
   private Explanation explainObstacle(@Nullable RecoveryObstacle obstacle) {
     if (obstacle == null) {
       return explainMissingObstacle();
+    }
+    List<MemberName> unseen = view.listUnseenMembers();
+    if (LOSS_KINDS.contains(obstacle.kind()) && !unseen.isEmpty()) {
+      return new Explanation(
+          "It cannot recover from the volumes that are in use, and waits for "
+              + StatusText.formatNames(unseen)
+              + ", whose volumes may be intact.",
+          adviseOnAwaitedMembers(unseen) + EMPTY_VOLUME_ADVICE);
     }
     String names = StatusText.formatNames(obstacle.members());
     String forceRecovery =
@@ -224,8 +243,7 @@ public final class GroupAnalysis {
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
-              adviseOnAwaitedMembers(obstacle.members())
-                  + "Only if a volume is gone for good, start its member on an empty one.");
+              adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its members run on their own intact volumes: those of "
@@ -255,12 +273,24 @@ public final class GroupAnalysis {
             .map(MemberStatus::name)
             .filter(names::contains)
             .toList();
-    List<MemberName> silent = names.stream().filter(name -> !refusing.contains(name)).toList();
+    List<MemberName> starting =
+        members.stream()
+            .filter(MemberStatus::starting)
+            .map(MemberStatus::name)
+            .filter(names::contains)
+            .toList();
+    List<MemberName> silent =
+        names.stream()
+            .filter(name -> !refusing.contains(name) && !starting.contains(name))
+            .toList();
     return (refusing.isEmpty()
             ? ""
             : "The wrong volume is attached to "
                 + StatusText.formatNames(refusing)
                 + ": restart each on its own. ")
+        + (starting.isEmpty()
+            ? ""
+            : "See why the volume is not open at " + StatusText.formatNames(starting) + ". ")
         + (silent.isEmpty()
             ? ""
             : "Start, resume or reconnect " + StatusText.formatNames(silent) + ". ");

@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -146,6 +147,23 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .filter(responder ->
             responder.name().equals(seat.name()) && seat.isHeldBy(responder.report().generation()))
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code observation} is of a process that runs on its own or an empty volume.
+   */
+  public boolean showsOwnVolume(Observation observation) {
+    return observation
+        .findCore(group)
+        .filter(core -> core.report().volumeUse() == VolumeUse.OWN)
+        .isPresent();
+  }
+
+  /** Returns the data members whose volumes no answer shows, and which may therefore be intact. */
+  public List<MemberName> listUnseenMembers() {
+    return findDataObservations(observation -> !showsOwnVolume(observation)).stream()
+        .map(Observation::name)
+        .toList();
   }
 
   /** Returns the observations of the data members that satisfy {@code condition}. */

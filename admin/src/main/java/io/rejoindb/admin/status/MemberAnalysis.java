@@ -43,11 +43,15 @@ final class MemberAnalysis {
             ? explainProcessState(requireNonNull(observation.status()))
             : verdict.reason(),
         seat.isWitness(),
+        core == null && verdict.state() == MemberState.UNPROVEN,
         lag,
         ClockSkew.findMillis(core),
         observation.failure() == null ? null : observation.failure().kind(),
         observation.findSupportedFormat().orElse(null),
-        core == null ? null : MemberSpeed.findSpeed(view.getResponders(), seat.name()),
+        // Without a quorum, a member's round trip is its wait for the silent ones.
+        core == null || leader == null
+            ? null
+            : MemberSpeed.findSpeed(view.getResponders(), seat.name()),
         observation.status() == null ? null : observation.status().usage());
   }
 

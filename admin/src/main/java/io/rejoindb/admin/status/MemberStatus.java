@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the number of the generation that the group admitted last, if known
  * @param reason why the member is in {@code state}, and what to do about it
+ * @param starting whether its process runs, but has neither opened nor refused its volume
  * @param lagEntryCount how many committed entries a data member's log lacks, if a leader exists
  * @param clockSkewMillis how far a data member's wall clock is ahead of its group's, if known
  * @param failure why an unreachable member gave no status
@@ -24,6 +25,7 @@ public record MemberStatus(
     @Nullable Long generation,
     String reason,
     boolean witness,
+    boolean starting,
     @Nullable Long lagEntryCount,
     @Nullable Long clockSkewMillis,
     StatusFailure.@Nullable Kind failure,

@@ -63,9 +63,9 @@ final class ProblemAnalysis {
 
   private void checkMember(GroupStatus group, MemberStatus member) {
     Map<Problem.Kind, String> reasons = new LinkedHashMap<>();
-    // Without a leader, being unproven is an effect and not a cause.
+    // Without a leader, being unproven on an open volume is an effect and not a cause.
     if (MemberAnalysis.needsAttention(member)
-        && (group.hasLeader() || member.state() != MemberState.UNPROVEN)) {
+        && (group.hasLeader() || member.starting() || member.state() != MemberState.UNPROVEN)) {
       reasons.put(convertState(member.state()), member.reason());
     }
     member

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,8 +82,7 @@ class RecoveryOperationsTest {
   void forcesRecoveryFromTheMostUpToDateLog() {
     cluster.getProcess("orders-0-3").lastIndex++;
 
-    new ForcedRecovery(cluster.client)
-        .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
+    createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
 
     assertThat(cluster.sentActions)
         .extracting(sent -> sent.target().value())
@@ -99,7 +99,8 @@ class RecoveryOperationsTest {
             Seat.createAbsent(new MemberName("orders-0-9"), MemberKind.DATA));
     cluster.getProcess("orders-0-4").lastIndex++;
 
-    new ForcedRecovery(cluster.client)
+    new ForcedRecovery(
+            cluster.client, Set.of(new MemberName("orders-0-2"), new MemberName("orders-0-9")))
         .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
 
     assertThat(cluster.sentActions.getFirst().target().value()).isEqualTo("orders-0-4");
@@ -115,8 +116,7 @@ class RecoveryOperationsTest {
     List.of(0, 1, 2, 4).forEach(index -> cluster.stopProcess("orders-0-" + index));
 
     assertThatThrownBy(() ->
-            new ForcedRecovery(cluster.client)
-                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
+            createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
         .hasMessageContaining("the log of orders-0-3 ends before replace-member added it");
   }
 
@@ -125,8 +125,7 @@ class RecoveryOperationsTest {
     cluster.getProcess("orders-0-3").failureKind = StatusFailure.Kind.REJECTED;
 
     assertThatThrownBy(() ->
-            new ForcedRecovery(cluster.client)
-                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
+            createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
         .hasMessageContaining("orders-0-3 is running and may have the best log");
     assertThat(cluster.sentActions).isEmpty();
   }
@@ -158,7 +157,7 @@ class RecoveryOperationsTest {
   @Test
   void namesTheMembersWhoseLogsAForcedRecoveryDidNotCompare() {
     assertThat(
-            new ForcedRecovery(cluster.client)
+            createForcedRecovery()
                 .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {})
                 .getFirst()
                 .detail())
@@ -168,7 +167,7 @@ class RecoveryOperationsTest {
   @Test
   void reportsTheLossOfEarlierGroupsIfALaterForcedRecoveryFails() {
     cluster.acceptsAction = sent -> sent.group().equals(GROUP);
-    ForcedRecovery recovery = new ForcedRecovery(cluster.client);
+    ForcedRecovery recovery = createForcedRecovery();
 
     assertThatThrownBy(
             () -> recovery.recoverGroups(List.of(GROUP, new GroupId(1)), Duration.ZERO, _ -> {}))
@@ -177,7 +176,7 @@ class RecoveryOperationsTest {
 
   @Test
   void leavesServingAndMerelyWaitingGroupsAlone() {
-    ForcedRecovery recovery = new ForcedRecovery(cluster.client);
+    ForcedRecovery recovery = createForcedRecovery();
 
     assertThat(recovery.findEligibleGroups()).isEmpty();
     assertThat(
@@ -187,6 +186,11 @@ class RecoveryOperationsTest {
                 .detail())
         .contains("nothing was changed");
     assertThat(cluster.sentActions).isEmpty();
+  }
+
+  private ForcedRecovery createForcedRecovery() {
+    return new ForcedRecovery(
+        cluster.client, Set.of(new MemberName("orders-0-2"), new MemberName("orders-1-4")));
   }
 
   private List<LossDeclarer.Outcome> declareLost(String... names) {

@@ -123,13 +123,18 @@ public final class ForcedRecovery {
     if (conflict != null) {
       return RequestResult.reject(conflict);
     }
-    Optional<PeerTable.PeerReport> better =
-        evidence.findBetterLog().filter(other -> other.report().volumeUse() == VolumeUse.OWN);
+    RecoveryObstacle verification = RecoveryConditions.findVerificationObstacle(evidence);
+    if (verification != null) {
+      return RequestResult.reject(verification.detail());
+    }
+    Optional<PeerTable.PeerReport> better = evidence.findBetterLog();
     if (better.isPresent()) {
       return rejectForBetterLog(better.get(), evidence);
     }
-    RecoveryObstacle verification = RecoveryConditions.findVerificationObstacle(evidence);
-    RecoveryObstacle obstacle = verification != null ? verification : findTooFewMembers(evidence);
+    if (imageFetcher.isBusy()) {
+      return RequestResult.reject(state.getName() + " is copying a more up-to-date log");
+    }
+    RecoveryObstacle obstacle = findTooFewMembers(evidence);
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
     }
@@ -139,12 +144,13 @@ public final class ForcedRecovery {
   }
 
   /**
-   * A member that {@code replace-member} added can copy a log that ends before its own seat. It
-   * cannot force a recovery from that, so this process copies the log for the next request.
+   * A donor cannot force a recovery, nor can a member that {@code replace-member} added and whose
+   * log ends before its own seat. This process copies their log for the next request.
    */
   private RequestResult rejectForBetterLog(PeerTable.PeerReport holder, Evidence evidence) {
-    if (evidence.getMembership().findSeat(holder.name()) != null
-        || holder.report().has(Report.Flag.CAN_COORDINATE)) {
+    if (holder.report().volumeUse() == VolumeUse.OWN
+        && (evidence.getMembership().findSeat(holder.name()) != null
+            || holder.report().has(Report.Flag.CAN_COORDINATE))) {
       return RequestResult.reject(holder.name() + " has a more up-to-date log");
     }
     imageFetcher.copyLog(holder.peer());

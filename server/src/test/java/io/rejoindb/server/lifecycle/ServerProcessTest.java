@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -220,7 +221,7 @@ class ServerProcessTest {
     cluster.startAll();
     cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
 
-    new ForcedRecovery(cluster.getAdmin())
+    new ForcedRecovery(cluster.getAdmin(), Set.of())
         .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
 
     cluster.awaitGroup(GroupStatus::healthy);

@@ -1,0 +1,145 @@
+package io.rejoindb.admin.operation;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Decides from one round of answers whether a forced recovery may start: no better log can still
+ * turn up, and the group cannot recover by itself.
+ *
+ * @param lostMembers those that the operator has named, for which the command does not wait
+ */
+record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
+  private static final String LOST_MEMBER_ADVICE =
+      "; pass --lost-member only for a member whose volume is gone for good";
+
+  /** Throws if a member runs but rejects the request, or if the group may be serving. */
+  void refuseUnknownState() {
+    List<Observation> rejections = findUnnamed(Observation::isRejected);
+    if (!rejections.isEmpty()) {
+      throw new AdminException(
+          "%s is running and may have the best log of group %s, but gave no status (%s); repair that, or stop it"
+              .formatted(
+                  rejections.getFirst().name(), view.group(), rejections.getFirst().failure()));
+    }
+    List<Observation> silent = findUnnamed(Observation::isStateUnknown);
+    if (!silent.isEmpty() && GroupAnalysis.analyze(view).unknown()) {
+      throw new AdminException(
+          "the state of group %s is unknown, and it may be serving: %s gave no status (%s); nothing was changed"
+              .formatted(view.group(), formatNames(silent), silent.getFirst().failure()));
+    }
+  }
+
+  /** Returns the wait for members that may be running, but have not shown their own volume. */
+  Optional<String> findAwaitedLog() {
+    List<Observation> awaited =
+        findUnnamed(observation ->
+            observation.isStateUnknown()
+                || (observation.status() != null && !view.showsOwnVolume(observation)));
+    if (!awaited.isEmpty()) {
+      return Optional.of(
+          "%s, which may have the best log (%s: %s)%s"
+              .formatted(
+                  formatNames(awaited),
+                  awaited.getFirst().name(),
+                  describeState(awaited.getFirst()),
+                  LOST_MEMBER_ADVICE));
+    }
+    List<Observation> copying =
+        findUnnamed(observation ->
+            observation.status() != null && observation.status().snapshotCopy() != null);
+    return copying.isEmpty()
+        ? Optional.empty()
+        : Optional.of(formatNames(copying) + " to finish copying a more up-to-date log");
+  }
+
+  /** Returns the wait for a recovery without loss, unless the answers rule one out. */
+  Optional<String> findAwaitedRecovery(GroupView.Responder source) {
+    List<MemberName> stopped =
+        view.listUnseenMembers().stream().filter(name -> !lostMembers.contains(name)).toList();
+    List<RecoveryObstacle> obstacles = listObstaclesOfBestLogs(source);
+    boolean lacksWrites =
+        obstacles.stream()
+            .anyMatch(obstacle ->
+                obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK
+                    || (obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS
+                        && lostMembers.containsAll(obstacle.members())));
+    Membership membership = Objects.requireNonNull(source.core().membership()).membership();
+    boolean lacksMajority =
+        membership.countSeats(seat -> stopped.contains(seat.name()) || isMatching(seat, source))
+            < Quorum.getDataMajority(membership);
+    boolean hasOtherHistory =
+        obstacles.stream()
+            .anyMatch(obstacle -> obstacle.kind() == RecoveryObstacle.Kind.OTHER_HISTORY);
+    if (!hasOtherHistory && (lacksMajority || (lacksWrites && stopped.isEmpty()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        stopped.isEmpty() || hasOtherHistory
+            ? "group %s, which is not known to need a forced recovery: %s"
+                .formatted(view.group(), GroupAnalysis.analyze(view).reason())
+            : "%s to start, with which group %s may recover without loss%s"
+                .formatted(StatusText.formatNames(stopped), view.group(), LOST_MEMBER_ADVICE));
+  }
+
+  /** The obstacle of a shorter log may predate the start of {@code source}. */
+  private List<RecoveryObstacle> listObstaclesOfBestLogs(GroupView.Responder source) {
+    return view.getResponders().stream()
+        .filter(responder -> responder.report().kind() == MemberKind.DATA)
+        .filter(
+            responder -> responder.report().lastPosition().equals(source.report().lastPosition()))
+        .map(responder -> responder.core().obstacle())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private boolean isMatching(Seat seat, GroupView.Responder source) {
+    return !seat.isWitness()
+        && view.getResponders().stream()
+            .filter(responder -> responder.name().equals(seat.name()))
+            .map(GroupView.Responder::report)
+            .anyMatch(report ->
+                (report.history() == null || report.history().equals(source.report().history()))
+                    && seat.isMatchedBy(report.generations()));
+  }
+
+  /** Includes names outside the membership, which may be older than a {@code replace-member}. */
+  private List<Observation> findUnnamed(Predicate<Observation> condition) {
+    return view.observations().stream()
+        .filter(observation -> !view.layout().isWitness(observation.name()))
+        .filter(observation -> !lostMembers.contains(observation.name()))
+        .filter(observation -> observation.address() != null || hasSeat(observation.name()))
+        .filter(condition)
+        .toList();
+  }
+
+  private boolean hasSeat(MemberName name) {
+    return view.getSeats().stream().anyMatch(seat -> seat.name().equals(name));
+  }
+
+  private static String describeState(Observation observation) {
+    ProcessStatus status = observation.status();
+    return status == null
+        ? String.valueOf(observation.failure())
+        : (status.state() + " " + status.detail()).strip();
+  }
+
+  private static String formatNames(List<Observation> observations) {
+    return StatusText.formatNames(observations.stream().map(Observation::name).toList());
+  }
+}
