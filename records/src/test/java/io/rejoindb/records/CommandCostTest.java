@@ -2,11 +2,15 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.Workers;
+import io.rejoindb.resp.Reply;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands whose memory or time is far above the size of the rows that they read. */
 class CommandCostTest {
@@ -43,6 +47,44 @@ class CommandCostTest {
                 .limit(fieldCount))
         .hasSize(fieldCount);
     assertThat(replica.submittedPools).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HRANDFIELD h, 1", "HRANDFIELD h -5, 5", "HRANDFIELD h 1 WITHVALUES, 1"})
+  void randomFieldLoadsOnlyTheValuesThatItReturns(String command, int expectedFieldCount) {
+    String value = "v".repeat(200_000);
+    replica.start(SchedulingTest.createCommands(40, index -> "HSET h field" + index + " " + value));
+    replica.missRate = 1;
+    replica.countingStore.copiedBytes = 0;
+    SteppedConnection connection = replica.start(command);
+    assertThat(countNames(connection.calls.getFirst().request.getReply()))
+        .isEqualTo(expectedFieldCount);
+    assertThat(replica.countingStore.copiedBytes).isLessThan(2L * value.length());
+  }
+
+  private static int countNames(Reply reply) {
+    return switch (reply) {
+      case Reply.Pairs pairs -> pairs.elements().size() / 2;
+      case Reply.Array array -> array.elements().size();
+      default -> reply instanceof Reply.Bulk ? 1 : 0;
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 5_000})
+  void rangePageOfStreamedHashesEndsAtItsSizeLimit(int valueBytes) {
+    String fields =
+        String.join(
+            "",
+            SchedulingTest.createCommands(
+                50_000 / valueBytes, index -> " f" + index + " " + "v".repeat(valueBytes)));
+    replica.start(SchedulingTest.createCommands(100, index -> "HSET {t}" + index + fields));
+    SteppedConnection connection =
+        new SteppedConnection(replica, new MemoryBudget(1L << 30)).send("RJ.RANGE {t}");
+    replica.runUntilIdle();
+    Reply rows =
+        TestConnection.getElements(connection.calls.getFirst().request.getReply()).getLast();
+    assertThat(TestConnection.getElements(rows).size()).isBetween(19, 21);
   }
 
   static Stream<String> listSlowRequests() {

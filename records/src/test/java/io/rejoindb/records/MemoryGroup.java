@@ -138,6 +138,7 @@ final class MemoryGroup {
     List<byte[]> keys = keyspace.findExpiredKeys(timeMillis);
     for (byte[] key : keys) {
       keyspace.beginRequest(null);
+      keyspace.deleteIfExpired(key);
       assertThat(keyspace.peekRecord(key)).isNull();
     }
     return keys.size();
@@ -151,7 +152,7 @@ final class MemoryGroup {
     return store.getRows().subMap(range.start(), range.end());
   }
 
-  private static Reply executeCommand(KeyspaceWriter keyspace, byte[][] words) {
+  static Reply executeCommand(KeyspaceWriter keyspace, byte[][] words) {
     Reply error = findCommand(words).validate(words);
     try {
       return error != null ? error : findCommand(words).execute(keyspace, words);

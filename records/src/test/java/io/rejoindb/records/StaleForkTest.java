@@ -1,10 +1,15 @@
 package io.rejoindb.records;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.Workers;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -69,5 +74,52 @@ class StaleForkTest {
     leader.releaseAll();
 
     assertThat(fetching.getReplies()).containsExactly("140001", "1", "y");
+  }
+
+  @Test
+  void aForkPastItsReservedVersionsTakesNoIdOfItsSnapshot() {
+    MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+    KeyspaceFork fork = group.keyspace.getForks().openFork(new BitSet(), 1, false);
+    String value = "v".repeat(3_000);
+    group.call("HSET {a}other foreign " + value);
+    KeyspaceWriter forkWriter = fork.openWriter(group.openSnapshot());
+    MemoryGroup.executeCommand(forkWriter, TestConnection.splitWords("SET {a}first 1"));
+    MemoryGroup.executeCommand(forkWriter, TestConnection.splitWords("HSET {a}own field " + value));
+
+    assertThat(forkWriter.openHash("{a}own".getBytes(US_ASCII)).readAllFields()).hasSize(1);
+    assertThat(group.keyspace.getForks().tryMergeFork(fork)).isFalse();
+  }
+
+  @Test
+  void aLockDoesNotBlockTheSweepThatACorrectionOfTheClockWaitsFor() {
+    SteppedReplica leader = new SteppedReplica();
+    leader.clockSkewMillis = Duration.ofHours(1).toMillis();
+    leader.start("SET {a}long " + "x".repeat(1000), "SET {a}expiring 1 PX 100");
+    leader.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection holder =
+        leader.start("RJ.TXN {a} DO 4 LCS {a}long {a}long LEN DO 2 INCR {a}n");
+    List<Runnable> results = leader.runWorkersAndWithholdResults();
+    leader.call("INCR {a}n");
+    leader.deliverResults(results);
+    leader.advanceTime(Duration.ofMillis(200));
+    leader.clockSkewMillis = 0;
+    leader.releaseAll();
+
+    assertThat(leader.call("SET b 1")).isEqualTo("OK");
+    assertThat(holder.getReplies()).containsExactly("[1 [1000 2]]");
+  }
+
+  @Test
+  void admittedForksDoNotBlockTheSweepThatACorrectionOfTheClockWaitsFor() {
+    replica.clockSkewMillis = Duration.ofHours(1).toMillis();
+    replica.call("SET expiring 1 PX 100");
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    List.of("SET a 1", "SET b 1", "SET c 1").forEach(replica::start);
+    replica.advanceTime(Duration.ofMillis(200));
+    replica.clockSkewMillis = 0;
+    replica.releaseAll();
+
+    assertThat(replica.call("DBSIZE")).isEqualTo("3");
+    assertThat(replica.call("SET d 1")).isEqualTo("OK");
   }
 }

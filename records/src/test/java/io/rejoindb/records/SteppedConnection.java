@@ -76,6 +76,11 @@ class SteppedConnection implements RequestRouter.Connection<SteppedConnection.Ca
     return sendRequests(Stream.of(commands).map(TestConnection::parseRequest).toList());
   }
 
+  SteppedConnection sendTransaction(List<String> commands) {
+    List<Request> queued = commands.stream().map(TestConnection::parseRequest).toList();
+    return sendRequests(List.of(Request.exec(queued, null)));
+  }
+
   SteppedConnection sendRequests(List<Request> requests) {
     for (Request request : requests) {
       if (usesSequence) {

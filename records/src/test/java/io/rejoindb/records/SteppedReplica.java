@@ -56,6 +56,7 @@ final class SteppedReplica implements ServingPort, Workers {
   final List<Pool> submittedPools = new ArrayList<>();
 
   final MemoryRowStore store;
+  final CopyCountingStore countingStore;
   final RequestService service;
   History history = History.createInitial(new HistoryId(new UUID(0, 0)));
 
@@ -91,6 +92,7 @@ final class SteppedReplica implements ServingPort, Workers {
             MemoryRowStore.createEmptyRows(format),
             LogIndex.ZERO,
             () -> random.nextDouble() < missRate);
+    countingStore = new CopyCountingStore(store);
     AgreedClock clock =
         () ->
             AgreedTime.ofMillis(
@@ -116,7 +118,8 @@ final class SteppedReplica implements ServingPort, Workers {
       proposals.remove().getValue().onNotApplied();
     }
     service.startServing(
-        new ServingSession(++sessionCount, history, new Term(1), new LogIndex(log.size())), store);
+        new ServingSession(++sessionCount, history, new Term(1), new LogIndex(log.size())),
+        countingStore);
     runUntilIdle();
   }
 

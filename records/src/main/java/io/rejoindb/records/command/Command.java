@@ -82,6 +82,16 @@ public final class Command {
         (keyspace, _) -> action.apply((KeyspaceWriter) keyspace));
   }
 
+  /** Creates a command that is in no table, and deletes its key if that has expired. */
+  public static Command createExpiryCheck() {
+    Handler<KeyspaceReader> handler =
+        (keyspace, arguments) -> {
+          ((KeyspaceWriter) keyspace).deleteIfExpired(arguments.getKey());
+          return Reply.OK;
+        };
+    return new Command("expiry-check", "generic", 2, KeyPositions.FIRST, Kind.READ, handler);
+  }
+
   /** Returns the name in lower case. */
   public String getName() {
     return name;

@@ -5,7 +5,6 @@ import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.command.Command.Kind;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +29,8 @@ final class CommandGroup {
             arity,
             keys,
             Kind.READ,
-            (keyspace, arguments) -> executeHandler(handler, keyspace, arguments)));
+            (keyspace, arguments) ->
+                keyspace.runCommand(false, () -> handler.execute(keyspace, arguments))));
     return this;
   }
 
@@ -39,15 +39,10 @@ final class CommandGroup {
     Handler<KeyspaceReader> atomicHandler =
         (keyspace, arguments) -> {
           KeyspaceWriter writer = (KeyspaceWriter) keyspace;
-          return writer.runAtomically(() -> executeHandler(handler, writer, arguments));
+          return writer.runAtomically(
+              () -> writer.runCommand(true, () -> handler.execute(writer, arguments)));
         };
     commands.add(new Command(name, groupName, arity, keys, Kind.WRITE, atomicHandler));
     return this;
-  }
-
-  private static <K extends KeyspaceReader> Reply executeHandler(
-      Handler<K> handler, K keyspace, Arguments arguments) {
-    long startHeldBytes = keyspace.getHeldBytes();
-    return keyspace.countReply(handler.execute(keyspace, arguments), startHeldBytes);
   }
 }

@@ -3,6 +3,7 @@ package io.rejoindb.records.command;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.resp.Reply;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,13 @@ record Condition(BooleanSupplier predicate, int endIndex) {
               "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE or FIELD"
                   .formatted(arguments.getText(index + 1)));
     };
+  }
+
+  /** Evaluates the condition as a read command, so that it holds no memory afterwards. */
+  boolean isMet(KeyspaceReader keyspace) {
+    return keyspace
+        .runCommand(false, () -> predicate.getAsBoolean() ? Reply.OK : Reply.NULL)
+        .equals(Reply.OK);
   }
 
   private static boolean testString(

@@ -1,5 +1,7 @@
 package io.rejoindb.records.command;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashReader;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 final class HashScanCommands {
   private static final String HRANDFIELD = "hrandfield";
   private static final long MAX_RANDOM_COUNT = 1 << 20;
+  private static final byte[] NO_VALUE = {};
 
   /**
    * A large hash is sampled by this many consecutive fields, which evens out the gaps between them.
@@ -90,28 +93,32 @@ final class HashScanCommands {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     Collections.shuffle(sample, random);
     if (count >= 0 || sample.isEmpty()) {
+      int[] indexes = IntStream.range(0, Math.clamp(count, 0, sample.size())).toArray();
       return List.copyOf(
-          viewFields(
-              sample,
-              IntStream.range(0, Math.clamp(count, 0, sample.size())).toArray(),
-              withValues));
+          viewFields(loadFields(hash, sample, indexes, withValues), indexes, withValues));
     }
     keyspace.countWork(-count * ReplySizes.ELEMENT_OVERHEAD_BYTES);
     int[] indexes = drawSampleIndexes((int) -count, hash.getFieldCount());
+    List<HashField> fields = loadFields(hash, sample, indexes, withValues);
     for (int index : indexes) {
-      HashField field = sample.get(index);
+      HashField field = fields.get(index);
       keyspace.countReadBytes((long) field.name().length + field.value().length);
     }
-    List<Reply> view = viewFields(sample, indexes, withValues);
-    // The view keeps the whole sample, which only the reservation of a larger reply covers.
-    long sampleBytes =
-        sample.stream()
-            .mapToLong(field ->
-                (long) ReplySizes.ELEMENT_OVERHEAD_BYTES
-                    + field.name().length
-                    + field.value().length)
-            .sum();
-    return sampleBytes < -count * ReplySizes.ELEMENT_OVERHEAD_BYTES ? view : List.copyOf(view);
+    return viewFields(fields, indexes, withValues);
+  }
+
+  /**
+   * Returns the fields of {@code sample} up to the highest of {@code indexes}. Their values are
+   * empty unless {@code withValues}.
+   */
+  private static List<HashField> loadFields(
+      HashReader hash, List<HashField> sample, int[] indexes, boolean withValues) {
+    return sample.stream()
+        .limit(IntStream.of(indexes).max().orElse(-1) + 1L)
+        .map(field ->
+            new HashField(
+                field.name(), withValues ? requireNonNull(hash.getValue(field.name())) : NO_VALUE))
+        .toList();
   }
 
   /** Draws among all fields, and maps each that is new to the next of a shuffled sample. */
@@ -142,15 +149,15 @@ final class HashScanCommands {
     };
   }
 
-  /** Returns at least {@code size} fields, or all. Large hashes are in the order of a checksum. */
+  /** Returns at least {@code size} names, or all. Large hashes are in the order of a checksum. */
   private static List<HashField> readSample(HashReader hash, long size) {
     if (hash.getFieldCount() <= 2 * Math.min(size, Integer.MAX_VALUE)) {
-      return new ArrayList<>(hash.readAllFields());
+      return new ArrayList<>(hash.readNames(0, Long.MAX_VALUE).fields());
     }
     long start = ThreadLocalRandom.current().nextLong(1L << Integer.SIZE);
-    List<HashField> sample = new ArrayList<>(hash.readPage(start, size, Long.MAX_VALUE).fields());
+    List<HashField> sample = new ArrayList<>(hash.readNames(start, size).fields());
     if (sample.size() < size) {
-      sample.addAll(hash.readPage(0, size - sample.size(), Long.MAX_VALUE).fields());
+      sample.addAll(hash.readNames(0, size - sample.size()).fields());
     }
     return sample;
   }

@@ -92,14 +92,17 @@ final class RecordCommands {
         keyspace.countReadBytes(key.length + 2L * ReplySizes.ELEMENT_OVERHEAD_BYTES);
         lastKey = Reply.bulk(key);
         long startBytes = keyspace.getReadBytes();
-        rows.add(
-            Reply.array(lastKey, Reply.integer(record.getVersion()), readValue(keyspace, record)));
-        // Only the size of a large hash is unknown beforehand.
-        boolean hasLength = record.isString() || record.isSmallHash();
-        pageBytes +=
-            ReplySizes.ELEMENT_OVERHEAD_BYTES
-                + key.length
-                + (hasLength ? record.getLength() : keyspace.getReadBytes() - startBytes);
+        Reply value = readValue(keyspace, record);
+        rows.add(Reply.array(lastKey, Reply.integer(record.getVersion()), value));
+        pageBytes += ReplySizes.ELEMENT_OVERHEAD_BYTES + key.length;
+        if (record.isString() || record.isSmallHash()) {
+          pageBytes += record.getLength();
+        } else if (value instanceof Reply.StreamedAggregate) {
+          pageBytes +=
+              keyspace.openHash(record).measureReplyBytes(ScanOptions.MAX_PAGE_BYTES - pageBytes);
+        } else {
+          pageBytes += keyspace.getReadBytes() - startBytes;
+        }
         // RocksDB loads a row's value when the cursor reaches it, so a page of large values does
         // not look ahead for the end of the range.
         if (pageBytes >= ScanOptions.MAX_PAGE_BYTES) {

@@ -46,7 +46,7 @@ final class TransactionCommands {
     }
     List<NestedCommand> commands = parseSteps(arguments, index);
     for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
-      if (!conditions.get(conditionIndex).predicate().getAsBoolean()) {
+      if (!conditions.get(conditionIndex).isMet(keyspace)) {
         return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));
       }
     }

@@ -126,7 +126,7 @@ public final class ChunkWriter {
   }
 
   private ChunkedValue allocateValue(int slot, int length) {
-    return new ChunkedValue(toStoredSlot.applyAsInt(slot), ++metadata.lastVersion, length);
+    return new ChunkedValue(toStoredSlot.applyAsInt(slot), metadata.allocateVersion(), length);
   }
 
   /**

@@ -39,11 +39,20 @@ final class ForkWriter extends KeyspaceWriter {
   RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     for (RowRange range : ranges) {
       if (range.start().bytes()[0] == RowFamily.RECORD.getPrefix()) {
-        try (RecordCursor records = openCursor(range, ScanOrder.ASCENDING)) {
-          while (records.readNextHeader() != null) {}
-        }
+        readExpiryTimes(range);
       }
     }
     return super.pinRows(ranges, estimatedBytes);
+  }
+
+  private void readExpiryTimes(RowRange range) {
+    if (range.equals(RowRange.ofRow(range.start()))) {
+      byte[] row = overlay.getValue(range.start());
+      var _ = row != null && isExpired(new StoredRecord(range.start(), row));
+      return;
+    }
+    try (RecordCursor records = openCursor(range, ScanOrder.ASCENDING)) {
+      while (records.readNextHeader() != null) {}
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.records.keyspace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowKey;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a hash, whether its fields are in its record (small) or in rows of their own (large). */
 public class HashReader {
   private static final long MAX_CURSOR = 0xffff_ffffL;
+  private static final byte[] NO_VALUE = {};
 
   private final KeyspaceReader keyspace;
 
@@ -81,6 +84,33 @@ public class HashReader {
    * maxBytes} bytes have been read. A small hash is always returned whole.
    */
   public final Page readPage(long cursor, long maxCount, long maxBytes) {
+    return readPage(cursor, maxCount, maxBytes, true);
+  }
+
+  /** Like {@link #readPage}, but the values of a large hash are not loaded, and are empty. */
+  public final Page readNames(long cursor, long maxCount) {
+    return readPage(cursor, maxCount, Long.MAX_VALUE, false);
+  }
+
+  /** Returns the size of a large hash as a reply, or some size from {@code maxBytes} on. */
+  public final long measureReplyBytes(long maxBytes) {
+    long replyBytes = 0;
+    RowRange range = RowRange.ofPrefix(requireNonNull(fieldPrefix));
+    try (RowCursor rows = keyspace.getRows().openCursor(range, ScanOrder.ASCENDING)) {
+      while (replyBytes < maxBytes && rows.advance()) {
+        RowKey key = rows.getKey();
+        int length = rows.getValueLength();
+        ChunkedValue chunked = length == 0 ? findChunkedValue(key, NO_VALUE) : null;
+        replyBytes +=
+            2L * ReplySizes.ELEMENT_OVERHEAD_BYTES
+                + (key.bytes().length - RowKeys.FIELD_NAME_OFFSET)
+                + (chunked == null ? length : chunked.length());
+      }
+    }
+    return replyBytes;
+  }
+
+  private Page readPage(long cursor, long maxCount, long maxBytes, boolean hasValues) {
     if (fieldPrefix == null || Long.compareUnsigned(cursor, MAX_CURSOR) > 0) {
       keyspace.countReadBytes(2L * smallFields.size() * ReplySizes.ELEMENT_OVERHEAD_BYTES);
       return new Page(smallFields, 0);
@@ -105,7 +135,8 @@ public class HashReader {
         lastPosition = position;
         HashField field =
             new HashField(
-                key.getSuffix(RowKeys.FIELD_NAME_OFFSET), loadValue(key, rows.getValue()));
+                key.getSuffix(RowKeys.FIELD_NAME_OFFSET),
+                hasValues ? loadValue(key, rows.getValue()) : NO_VALUE);
         keyspace.countReadBytes(field.name().length);
 
         fields.add(field);

@@ -7,8 +7,8 @@ import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes replies of the fields of a hash. Those of a large reply are streamed. */
@@ -25,7 +25,7 @@ public final class HashReplies {
   /** Returns an array with the value of each of {@code names}, or nil where there is none. */
   public static Reply readFields(
       KeyspaceReader keyspace, @Nullable StoredRecord hash, List<byte[]> names) {
-    Iterator<byte[]> remainingNames = names.iterator();
+    ListIterator<byte[]> remainingNames = names.listIterator();
     ElementReader reader =
         new ElementReader() {
           private @Nullable HashReader fields;
@@ -40,7 +40,9 @@ public final class HashReplies {
 
           @Override
           List<RowRange> listRanges() {
-            return listFieldRanges(hash);
+            return hash == null || hash.isSmallHash()
+                ? List.of()
+                : viewFieldRanges(hash, names.subList(remainingNames.nextIndex(), names.size()));
           }
 
           @Override
@@ -91,15 +93,16 @@ public final class HashReplies {
         : ValueReplies.readChunks(keyspace, chunked, 0, chunked.length());
   }
 
-  private static List<RowRange> listFieldRanges(@Nullable StoredRecord hash) {
-    if (hash == null || hash.isSmallHash()) {
-      return List.of();
-    }
-    RowRange fields = RowRange.ofPrefix(hash.getFieldPrefix());
+  private static List<RowRange> viewFieldRanges(StoredRecord hash, List<byte[]> names) {
+    byte[] prefix = hash.getFieldPrefix();
+    return ElementReader.viewRanges(
+        listChunkRanges(hash), names, name -> RowKeys.forField(prefix, name));
+  }
+
+  private static List<RowRange> listChunkRanges(StoredRecord hash) {
     return hash.getLargeHashChunkCount() == 0
-        ? List.of(fields)
+        ? List.of()
         : List.of(
-            fields,
             RowRange.ofPrefix(RowKeys.forChunkedField(hash.getFieldPrefix()).bytes()),
             RowFamily.CHUNK.getRange());
   }
@@ -130,7 +133,9 @@ public final class HashReplies {
 
     @Override
     List<RowRange> listRanges() {
-      return listFieldRanges(hash);
+      List<RowRange> ranges = new ArrayList<>(listChunkRanges(hash));
+      ranges.add(RowRange.ofPrefix(hash.getFieldPrefix()));
+      return ranges;
     }
   }
 }

@@ -62,7 +62,8 @@ public final class KeyspaceFork {
       metadata.clockMillis = Math.max(metadata.clockMillis, clockMillis);
       opened.getTokens().skipStoredRuns();
     } else {
-      metadata.lastVersion = baseVersion;
+      // Past its reservation a fork cannot be merged, but its ids must be unused in the snapshot.
+      metadata.enterReservation(baseVersion, maxVersion);
     }
     AgreedTime forkTime =
         new AgreedTime(metadata.clockMillis, Math.max(time.currentMillis(), metadata.clockMillis));

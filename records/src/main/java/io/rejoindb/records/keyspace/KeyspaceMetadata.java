@@ -20,6 +20,28 @@ final class KeyspaceMetadata {
   long tokenGenerationAgeMillis;
   long tokenGenerationBytes;
 
+  // The versions above the first of these, up to the second, are not allocated. They are not
+  // stored.
+  private long lastReservedVersion = Long.MAX_VALUE;
+  private long lastSkippedVersion;
+
+  long allocateVersion() {
+    if (lastVersion == lastReservedVersion) {
+      lastVersion = lastSkippedVersion;
+    }
+    return ++lastVersion;
+  }
+
+  /**
+   * Allocates the versions above {@code baseVersion} up to {@code maxVersion}, and then those above
+   * all that have been given out so far.
+   */
+  void enterReservation(long baseVersion, long maxVersion) {
+    lastReservedVersion = maxVersion;
+    lastSkippedVersion = Math.max(lastVersion, maxVersion);
+    lastVersion = baseVersion;
+  }
+
   static KeyspaceMetadata read(RowReader rows) {
     return decode(rows.getValue(RowKeys.METADATA));
   }

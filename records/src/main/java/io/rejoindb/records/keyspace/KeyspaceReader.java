@@ -40,6 +40,11 @@ public class KeyspaceReader {
   private @Nullable KeyspaceMetadata storedMetadata;
   private long readBytes;
   private long streamedBytes;
+
+  /** The part of the held bytes that the streamed parts of the reply need. */
+  private long pinnedBytes;
+
+  private boolean isInWriteCommand;
   private @Nullable ReplyResources resources;
   private boolean isStreamingDisabled;
   private @Nullable RowKey expectedRecordKey;
@@ -64,6 +69,7 @@ public class KeyspaceReader {
   public void beginRequest(@Nullable ReplyResources replyResources) {
     readBytes = 0;
     streamedBytes = 0;
+    pinnedBytes = 0;
     resources = replyResources;
   }
 
@@ -97,23 +103,45 @@ public class KeyspaceReader {
     rows.countWork(byteCount);
   }
 
-  /** Returns the memory that the current request has reserved for its reply so far. */
-  public final long getHeldBytes() {
-    return resources == null ? 0 : resources.getHeldBytes();
+  /**
+   * Runs one command of the request. Afterwards only its reply, which a transaction keeps, counts
+   * as held. What a failed command has read does not count against the later ones.
+   *
+   * @param isWrite whether a lookup deletes an expired record, so that the command can replace it
+   */
+  public final Reply runCommand(boolean isWrite, Supplier<Reply> command) {
+    long startReplyBytes = getReplyBytes();
+    long startReadBytes = readBytes;
+    boolean wasInWriteCommand = isInWriteCommand;
+    isInWriteCommand = isWrite;
+    try {
+      Reply reply = command.get();
+      if (resources != null) {
+        countReplyBytes(startReplyBytes + ReplySizes.estimateHeapBytes(reply));
+      }
+      return reply;
+    } catch (CommandException failure) {
+      readBytes = startReadBytes;
+      countReplyBytes(startReplyBytes);
+      throw failure;
+    } finally {
+      isInWriteCommand = wasInWriteCommand;
+    }
   }
 
-  /**
-   * Returns {@code reply}, after counting what it holds beyond the bytes counted since {@link
-   * #getHeldBytes} was {@code startHeldBytes}. A transaction keeps the replies of all its commands.
-   */
-  public final Reply countReply(Reply reply, long startHeldBytes) {
-    if (resources != null) {
-      long uncountedBytes = ReplySizes.estimateHeapBytes(reply) - (getHeldBytes() - startHeldBytes);
-      if (uncountedBytes > MAX_UNCOUNTED_BYTES) {
-        countReadBytes(uncountedBytes);
-      }
+  /** Returns the memory that the current request holds, without that of streamed parts. */
+  private long getReplyBytes() {
+    return resources == null ? 0 : resources.getHeldBytes() - pinnedBytes;
+  }
+
+  /** Makes {@code replyBytes} the result of {@link #getReplyBytes}, or nearly. */
+  private void countReplyBytes(long replyBytes) {
+    long uncountedBytes = replyBytes - getReplyBytes();
+    if (uncountedBytes > MAX_UNCOUNTED_BYTES) {
+      countReadBytes(uncountedBytes);
+    } else if (uncountedBytes < 0) {
+      requireNonNull(resources).releaseBytes(-uncountedBytes);
     }
-    return reply;
   }
 
   /** Returns the reply of {@code command}, with no streamed part. */
@@ -245,12 +273,24 @@ public class KeyspaceReader {
             && resources.tryReserve(bytes + HEADROOM_BYTES));
   }
 
+  /** Returns whether an aggregate whose elements have {@code aggregateBytes} may hold another. */
+  final boolean canInlineElement(long aggregateBytes) {
+    // Streaming the rest of a small aggregate would take more memory than its elements do.
+    return canInline(0)
+        || (aggregateBytes < STREAMED_PART_BYTES
+            && resources != null
+            && resources.getHeldBytes() > MAX_INLINE_BYTES
+            && resources.tryReserve(HEADROOM_BYTES));
+  }
+
   /** Returns the present rows of {@code ranges}, to stream about {@code estimatedBytes} from. */
   RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     SnapshotPin pin = requireNonNull(resources).getOrCreatePin();
     RowReader pinnedRows = rows.pinRows(ranges, pin);
-    long keyBytes = ranges.stream().mapToLong(range -> range.start().bytes().length).sum();
-    countReadBytes(STREAMED_PART_BYTES + keyBytes + pin.takeRetainedBytes());
+    long keyBytes = ranges.isEmpty() ? 0 : ranges.getFirst().start().bytes().length;
+    long partBytes = STREAMED_PART_BYTES + keyBytes + pin.takeRetainedBytes();
+    resources.holdBytes(partBytes);
+    pinnedBytes += partBytes;
     streamedBytes += estimatedBytes;
     return pinnedRows;
   }
@@ -280,7 +320,7 @@ public class KeyspaceReader {
     return storedMetadata;
   }
 
-  /** Called for an expired record that a lookup by key has found. */
+  /** Called for an expired record that a write command has looked up by key. */
   void discardExpired(StoredRecord record) {}
 
   /** Called with the expiry time of each record that was found live. */
@@ -293,7 +333,9 @@ public class KeyspaceReader {
     }
     StoredRecord record = new StoredRecord(rowKey, row);
     if (isExpired(record)) {
-      discardExpired(record);
+      if (isInWriteCommand) {
+        discardExpired(record);
+      }
       return null;
     }
     return record;

@@ -49,7 +49,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private final CreationLog creationLog = new CreationLog(undoActions::push);
   private long requestStartBytes;
-  private int requestSavepoint;
+  private long requestSavepoint;
+  private long innermostSavepoint;
   private long requestStartKeyCount;
   private long requestStartTokenBytes;
 
@@ -190,6 +191,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     overlay.beginTransaction();
     requestStartBytes = overlay.getOpenBytes();
     requestSavepoint = overlay.createSavepoint();
+    innermostSavepoint = requestSavepoint;
     requestStartKeyCount = metadata.keyCount;
     requestStartTokenBytes = metadata.tokenGenerationBytes;
     undoActions.clear();
@@ -207,15 +209,32 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   /** Runs {@code action}, and discards its effects if it throws a {@link CommandException}. */
   public Reply runAtomically(Supplier<Reply> action) {
-    int savepoint = overlay.createSavepoint();
+    long enclosingSavepoint = innermostSavepoint;
+    long savepoint = overlay.createSavepoint();
     long keyCount = metadata.keyCount;
+    long startBytes = requestStartBytes;
+    innermostSavepoint = savepoint;
     try {
-      return action.get();
+      Reply reply = action.get();
+      overlay.releaseSavepoint(savepoint, enclosingSavepoint);
+      return reply;
     } catch (CommandException failure) {
       overlay.rollBack(savepoint);
       metadata.keyCount = keyCount;
+      requestStartBytes = startBytes;
       throw failure;
+    } finally {
+      innermostSavepoint = enclosingSavepoint;
     }
+  }
+
+  /**
+   * Deletes the record of {@code key} if it has expired, as a request of its own. The limit on
+   * written bytes does not apply: no smaller request could delete the record.
+   */
+  public void deleteIfExpired(byte[] key) {
+    requestStartBytes = Long.MAX_VALUE;
+    runCommand(true, () -> Reply.integer(getVersion(key)));
   }
 
   /** Counts data that the request is about to store, and throws if it would write too much. */
@@ -295,7 +314,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
         : Math.min(earliestTime - now.reachedMillis(), MAX_EXPIRY_WAIT_MILLIS);
   }
 
-  /** Returns the first keys that expire by {@code timeMillis}. A lookup deletes an expired key. */
+  /** Returns the first keys that expire by {@code timeMillis}, for {@link #deleteIfExpired}. */
   public List<byte[]> findExpiredKeys(long timeMillis) {
     return expiryIndex.findExpiredKeys(timeMillis, ownership);
   }
@@ -315,7 +334,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   void checkExpiriesAreLogged() {}
 
   long allocateVersion() {
-    return ++metadata.lastVersion;
+    return metadata.allocateVersion();
   }
 
   void putRecordRow(

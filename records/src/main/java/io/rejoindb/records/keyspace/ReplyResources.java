@@ -115,6 +115,11 @@ public final class ReplyResources {
     holdBytesWithoutLimit(bytes);
   }
 
+  /** Counts {@code bytes} fewer. The reservation stays, for the rest of the request. */
+  void releaseBytes(long bytes) {
+    heldBytes -= bytes;
+  }
+
   /** Like {@link #holdBytes}, for a reply that the client has no way to make smaller. */
   public void holdBytesWithoutLimit(long bytes) {
     reserveBytes(bytes);

@@ -165,6 +165,8 @@ public final class TokenTable {
   private void storeResult(byte[] token, TokenResult result, byte[] currentSingleRow) {
     TokenStream stream = findStream(token);
     if (stream != null && getNumber(token) > stream.highestNumber) {
+      // The work ends the entry, so a run row has at most one large reply.
+      overlay.countWork(result.getEncodedSize());
       scheduleRun(stream);
       stream.highestNumber = getNumber(token);
       stream.pendingRun.add(new NumberedResult(stream.highestNumber, result));

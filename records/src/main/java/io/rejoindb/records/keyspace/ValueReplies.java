@@ -6,11 +6,10 @@ import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
-import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes replies of stored values: in memory while the reply is small, and otherwise streamed. */
@@ -36,7 +35,7 @@ public final class ValueReplies {
 
   /** Returns the string at each of {@code keys}, which share a slot, or nil where there is none. */
   public static Reply readStrings(KeyspaceReader keyspace, List<byte[]> keys) {
-    Iterator<byte[]> remainingKeys = keys.iterator();
+    ListIterator<byte[]> remainingKeys = keys.listIterator();
     ElementReader reader =
         new ElementReader() {
           @Override
@@ -47,8 +46,10 @@ public final class ValueReplies {
 
           @Override
           List<RowRange> listRanges() {
-            RowKey slot = RowKeys.forRecord(HashSlots.computeSlot(keys.getFirst()), new byte[0]);
-            return List.of(RowRange.ofPrefix(slot.bytes()), RowFamily.CHUNK.getRange());
+            return viewRanges(
+                List.of(RowFamily.CHUNK.getRange()),
+                keys.subList(remainingKeys.nextIndex(), keys.size()),
+                RowKeys::forRecord);
           }
         };
     Reply reply = reader.readAggregate(keyspace, keys.size(), false);
@@ -72,8 +73,7 @@ public final class ValueReplies {
   /** Returns a part of {@code row}, the value at {@code key}. */
   static Reply readRow(KeyspaceReader keyspace, RowKey key, byte[] row, int start, int length) {
     if (length > MAX_UNSTREAMED_BYTES && !keyspace.canInline(length)) {
-      keyspace.countDiscardedBytes(row.length);
-      RowReader rows = keyspace.pinRows(List.of(new RowRange(key, key.getSuccessor())), 0);
+      RowReader rows = keyspace.pinRows(List.of(RowRange.ofRow(key)), length);
       return new Reply.StreamedBulk(
           length,
           (out, offset, count) ->

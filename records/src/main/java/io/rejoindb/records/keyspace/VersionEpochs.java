@@ -36,6 +36,12 @@ public final class VersionEpochs {
    */
   private static final long VERSIONS_PER_TERM = 1 << 24;
 
+  /**
+   * A leader issues no version while its uncommitted entries have advanced the last version by more
+   * than this. The rest of {@link #VERSIONS_PER_TERM} covers the request that crosses the limit.
+   */
+  public static final long MAX_UNCOMMITTED_VERSION_COUNT = VERSIONS_PER_TERM / 2;
+
   private VersionEpochs() {}
 
   /** Returns the epoch of the highest version in the checkpoint in {@code directory}. */

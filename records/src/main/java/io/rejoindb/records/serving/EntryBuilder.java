@@ -39,7 +39,7 @@ final class EntryBuilder {
     listener = context.port();
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
     stager = new ValueStager(state.keyspace());
-    turns = new TurnRunner(context, state, scheduler, fetcher, stager);
+    turns = new TurnRunner(context, state, scheduler, window, fetcher, stager);
     sweeper = new ExpirySweeper(state.keyspace(), scheduler, window);
     migrator = new FormatMigrator(state.keyspace(), scheduler, context.writerLoop().getNanos());
     lastEntryMillis = TimeUnit.NANOSECONDS.toMillis(context.writerLoop().getNanos());
@@ -79,8 +79,8 @@ final class EntryBuilder {
       }
       boolean hasMoreWork =
           canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
-      window.proposeEntry(proposal, keyspace);
-      return hasMoreWork;
+      window.proposeEntry(proposal);
+      return hasMoreWork && window.canIssueVersions();
     } catch (RuntimeException | Error failure) {
       if (proposal.sizeBytes == 0) {
         proposal.reportResult(WriteResult.NOT_LEADER);
@@ -97,11 +97,15 @@ final class EntryBuilder {
       return runOnlyTasks(proposal, nowNanos);
     }
     long endBytes = state.meter().getWorkBytes() + MAX_ENTRY_WORK_BYTES;
-    while (scheduler.hasReadyQueue() && state.meter().getWorkBytes() < endBytes) {
+    while (scheduler.hasReadyQueue()
+        && window.canIssueVersions()
+        && state.meter().getWorkBytes() < endBytes) {
       turns.runTurn(scheduler.beginTurn(), proposal, nowNanos, false);
     }
     // With a backlog of small requests, entries are slow to commit and the window would starve it.
-    if (stager.hasChunk() && (stager.isWindowOpen() || scheduler.hasReadyQueue())) {
+    if (stager.hasChunk()
+        && window.canIssueVersions()
+        && (stager.isWindowOpen() || scheduler.hasReadyQueue())) {
       WriteQueue stagedQueue = stager.stageChunk(proposal);
       if (stagedQueue != null) {
         turns.runTurn(stagedQueue, proposal, nowNanos, false);
@@ -114,7 +118,7 @@ final class EntryBuilder {
   private boolean runOnlyTasks(Proposal proposal, long nowNanos) {
     boolean hasRunTurn = false;
     for (WriteQueue queue : scheduler.listTaskQueues()) {
-      if (scheduler.tryBeginTurn(queue)) {
+      if (window.canIssueVersions() && scheduler.tryBeginTurn(queue)) {
         turns.runTurn(queue, proposal, nowNanos, false);
         hasRunTurn = true;
       }
@@ -124,7 +128,8 @@ final class EntryBuilder {
 
   /** The holder of a lock cannot run either, so the sweeper must not wait for it. */
   private boolean runOnlySweeper(Proposal proposal, long nowNanos) {
-    boolean isReady = scheduler.tryBeginTurn(sweeper.queue);
+    turns.cancelLockWait(sweeper.queue);
+    boolean isReady = window.canIssueVersions() && scheduler.tryBeginTurn(sweeper.queue);
     if (isReady) {
       turns.runTurn(sweeper.queue, proposal, nowNanos, true);
     }

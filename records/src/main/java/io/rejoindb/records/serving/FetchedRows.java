@@ -1,13 +1,11 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.records.store.CacheMissException;
-import io.rejoindb.records.store.ForwardingCursor;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,34 +19,34 @@ final class FetchedRows {
 
   private record Scan(RowRange range, ScanOrder order) {}
 
-  /** The first rows of a scan. */
-  private static final class ScanResult {
-    final List<Map.Entry<RowKey, byte[]>> rows = new ArrayList<>();
-    boolean isComplete;
+  /** A row of a scan. {@code valuePrefix} is the whole value if it has {@code valueLength}. */
+  @SuppressWarnings("ArrayRecordComponent") // Records of this type are never compared.
+  record ScannedRow(RowKey key, int valueLength, byte[] valuePrefix) {}
 
+  /** The first rows of a scan. */
+  private record ScanResult(List<ScannedRow> rows, boolean isComplete) {
     ScanResult chooseLonger(ScanResult other) {
       return isComplete || (!other.isComplete && rows.size() > other.rows.size()) ? this : other;
     }
   }
 
-  /** Returns a reader of {@code snapshot} that adds whatever it reads to these rows. */
-  RowReader createRecorder(RowReader snapshot) {
-    return new RowReader() {
-      @Override
-      public byte @Nullable [] getValue(RowKey key) {
-        byte[] value = snapshot.getValue(key);
-        values.put(key, Optional.ofNullable(value));
-        if (value != null) {
-          snapshot.admitRow(key, value);
-        }
-        return value;
-      }
+  boolean hasValue(RowKey key) {
+    return values.containsKey(key);
+  }
 
-      @Override
-      public RowCursor openCursor(RowRange range, ScanOrder order) {
-        return new RecordingCursor(snapshot.openCursor(range, order), new Scan(range, order));
-      }
-    };
+  void putValue(RowKey key, byte @Nullable [] value) {
+    values.put(key, Optional.ofNullable(value));
+  }
+
+  void putScan(RowRange range, ScanOrder order, List<ScannedRow> rows, boolean isComplete) {
+    scans.merge(new Scan(range, order), new ScanResult(rows, isComplete), ScanResult::chooseLonger);
+  }
+
+  /** Returns the value of {@code row}, or null if only its prefix has been fetched. */
+  byte @Nullable [] findValue(ScannedRow row) {
+    return row.valuePrefix.length == row.valueLength
+        ? row.valuePrefix
+        : values.getOrDefault(row.key, Optional.empty()).orElse(null);
   }
 
   void addAll(FetchedRows other) {
@@ -66,34 +64,7 @@ final class FetchedRows {
     return result == null ? fallback.openCursor(range, order) : new ReplayCursor(result);
   }
 
-  private final class RecordingCursor extends ForwardingCursor {
-    private final Scan scan;
-    private final ScanResult result = new ScanResult();
-
-    RecordingCursor(RowCursor rows, Scan scan) {
-      super(rows);
-      this.scan = scan;
-    }
-
-    @Override
-    public boolean advance() {
-      result.isComplete = !super.advance();
-      return !result.isComplete && result.rows.add(Map.entry(getKey(), super.getValue()));
-    }
-
-    @Override
-    public byte[] getValue() {
-      return result.rows.getLast().getValue();
-    }
-
-    @Override
-    public void close() {
-      super.close();
-      scans.merge(scan, result, ScanResult::chooseLonger);
-    }
-  }
-
-  private static final class ReplayCursor implements RowCursor {
+  private final class ReplayCursor implements RowCursor {
     private final ScanResult result;
     private int index = -1;
 
@@ -112,17 +83,27 @@ final class FetchedRows {
 
     @Override
     public RowKey getKey() {
-      return result.rows.get(index).getKey();
+      return result.rows.get(index).key;
     }
 
     @Override
     public byte[] getValue() {
-      return result.rows.get(index).getValue();
+      byte[] value = findValue(result.rows.get(index));
+      if (value == null) {
+        throw new CacheMissException();
+      }
+      return value;
+    }
+
+    @Override
+    public int getValueLength() {
+      return result.rows.get(index).valueLength;
     }
 
     @Override
     public byte[] getValuePrefix(int length) {
-      return getValue();
+      byte[] prefix = result.rows.get(index).valuePrefix;
+      return length <= prefix.length ? prefix : getValue();
     }
 
     @Override

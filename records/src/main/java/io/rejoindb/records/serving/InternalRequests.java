@@ -1,10 +1,8 @@
 package io.rejoindb.records.serving;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -12,8 +10,8 @@ import java.util.function.Consumer;
 
 /** The requests that the leader queues for its own write executor. */
 final class InternalRequests {
-  private static final byte[] LOOKUP_NAME = "RJ.VERSION".getBytes(US_ASCII);
-  private static final Command LOOKUP = requireNonNull(CommandTable.find(LOOKUP_NAME));
+  private static final Command LOOKUP = Command.createExpiryCheck();
+  private static final byte[] LOOKUP_NAME = LOOKUP.getName().getBytes(US_ASCII);
 
   private InternalRequests() {}
 

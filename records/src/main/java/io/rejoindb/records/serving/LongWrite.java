@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.resp.RequestDecoder;
 import java.util.BitSet;
 import java.util.concurrent.Semaphore;
@@ -16,6 +17,9 @@ final class LongWrite {
   private static final long MAX_WORK_BYTES_WITHOUT_PERMIT = 128 << 20;
 
   private static final int MIN_VERSION_COUNT = 256;
+
+  /** Far more than a request uses, but one reservation alone does not make other writes wait. */
+  private static final long MAX_VERSION_COUNT = VersionEpochs.MAX_UNCOMMITTED_VERSION_COUNT * 3 / 4;
 
   final WriteQueue queue;
   final BitSet slots;
@@ -49,8 +53,9 @@ final class LongWrite {
 
   /** Exceeding the reserved versions counts as a conflict, so each conflict raises their number. */
   long estimateVersionCount() {
-    return (MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES)
-        << (2 * conflictCount);
+    long firstCount =
+        MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES;
+    return Math.min(firstCount << (2 * conflictCount), MAX_VERSION_COUNT);
   }
 
   /** Makes a running attempt end soon. */

@@ -24,7 +24,10 @@ import java.util.concurrent.Semaphore;
  * alone; the lock only lets the attempt succeed.
  */
 final class LongWriteRunner {
-  /** Bounds the memory of forks. The owner of the staged values is admitted beyond it. */
+  /**
+   * Bounds the memory of forks. The owner of the staged values is admitted beyond it. So is the
+   * deletion of an expired key, for which the admitted requests may be waiting.
+   */
   private static final int MAX_ADMITTED_COUNT = 3;
 
   private static final int MAX_CONFLICT_COUNT = 3;
@@ -62,23 +65,34 @@ final class LongWriteRunner {
       return false;
     }
     LongWrite own = admittedWrites.get(queue);
+    // The sweeper may have started an attempt despite a lock, so two holders can share a slot.
+    if (own != null && own.holdsLock()) {
+      return false;
+    }
     int slot = queue.getFirstRequest().getSlot();
-    // An attempt starts only after this check, so no two locks overlap and no holder of one waits.
     for (LongWrite other : admittedWrites.values()) {
       boolean sharesSlot =
           own != null
               ? own.slots.intersects(other.slots)
               : slot == Request.NO_SLOT || other.slots.get(slot);
-      if (sharesSlot && other.holdsLock() && !other.equals(own)) {
+      if (sharesSlot && other.holdsLock()) {
         return queuesAwaitingLock.add(queue);
       }
     }
     return false;
   }
 
+  void cancelLockWait(WriteQueue queue) {
+    if (queuesAwaitingLock.remove(queue)) {
+      scheduler.resumeQueue(queue);
+    }
+  }
+
   /** Resumes {@code queue} once its first request is admitted. */
   void addRequest(WriteQueue queue) {
-    if (admittedWrites.size() < MAX_ADMITTED_COUNT || stager.isOwner(queue)) {
+    if (admittedWrites.size() < MAX_ADMITTED_COUNT
+        || stager.isOwner(queue)
+        || queue.listener == null) {
       admittedWrites.put(queue, new LongWrite(queue, unlimitedWorkPermits));
       scheduler.resumeQueue(queue);
     } else {

@@ -4,6 +4,8 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RowOverlay;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class ProposalWindow {
   final WriteThrottle throttle;
 
   private final SessionContext context;
+  private final KeyspaceWriter keyspace;
   private final RowOverlay overlay;
   private final Runnable onProgress;
   private final Runnable onRejected;
@@ -37,6 +40,8 @@ final class ProposalWindow {
   private long unappliedBytes;
   private long appliedCount;
   private long releasedCount;
+  private long lastProposedVersion;
+  private long lastCommittedVersion;
   private boolean isWaitingForApply;
 
   /**
@@ -47,9 +52,11 @@ final class ProposalWindow {
    * @param onRejected runs on the core's thread if an entry may not have committed
    */
   ProposalWindow(
-      SessionContext context, RowOverlay overlay, Runnable onProgress, Runnable onRejected) {
+      SessionContext context, WriterState state, Runnable onProgress, Runnable onRejected) {
     this.context = context;
-    this.overlay = overlay;
+    keyspace = state.keyspace();
+    overlay = state.overlay();
+    lastCommittedVersion = SlotRows.getLastVersion(keyspace);
     this.onProgress = onProgress;
     this.onRejected = onRejected;
     throttle = new WriteThrottle(context.writerLoop(), onProgress);
@@ -59,6 +66,16 @@ final class ProposalWindow {
     return uncommittedCount < MAX_UNCOMMITTED_COUNT
         && unappliedBytes < MAX_UNAPPLIED_BYTES
         && (uncommittedSmallCount < MAX_SATURATED_SMALL_COUNT || !context.port().isCpuSaturated());
+  }
+
+  /**
+   * Returns whether a request may run. After a jump of the last version, as by a reservation or an
+   * import, none does until that entry has committed: a successor that lacks the entry skips only a
+   * fixed number of versions.
+   */
+  boolean canIssueVersions() {
+    return SlotRows.getLastVersion(keyspace) - lastCommittedVersion
+        <= VersionEpochs.MAX_UNCOMMITTED_VERSION_COUNT;
   }
 
   /** Returns how many entries of the session are known to be applied. */
@@ -75,12 +92,15 @@ final class ProposalWindow {
     return releasedCount <= entryCount;
   }
 
-  /** Seals the open entry of {@code keyspace} and proposes it, unless nothing needs it. */
-  void proposeEntry(Proposal proposal, KeyspaceWriter keyspace) {
+  /** Seals the open entry and proposes it, unless nothing needs it. */
+  void proposeEntry(Proposal proposal) {
+    long lastVersion = SlotRows.getLastVersion(keyspace);
+    proposal.isRequired |= !canIssueVersions() && lastVersion != lastProposedVersion;
     if (!proposal.isRequired && overlay.getOpenBytes() == 0) {
       proposal.runApplyActions();
       return;
     }
+    lastProposedVersion = lastVersion;
     long startBytes = overlay.getSealedBytes();
     byte[] payload = keyspace.sealEntry();
     throttle.recordEntry(payload.length);
@@ -89,7 +109,7 @@ final class ProposalWindow {
     uncommittedCount++;
     uncommittedSmallCount += proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
     unappliedProposals.add(proposal);
-    context.port().propose(context.session(), payload, new Callback(proposal));
+    context.port().propose(context.session(), payload, new Callback(proposal, lastVersion));
   }
 
   /** Runs the actions of the entries that the store has applied since the last call. */
@@ -135,8 +155,10 @@ final class ProposalWindow {
 
   private final class Callback implements ProposalCallback {
     private final Proposal proposal;
+    private final long lastVersion;
 
-    Callback(Proposal proposal) {
+    Callback(Proposal proposal, long lastVersion) {
+      this.lastVersion = lastVersion;
       this.proposal = proposal;
     }
 
@@ -147,6 +169,7 @@ final class ProposalWindow {
           .writerLoop()
           .execute(() -> {
             proposal.committedIndex = position.index();
+            lastCommittedVersion = lastVersion;
             uncommittedCount--;
             uncommittedSmallCount -= proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
             proposal.runCommitActions(position.index());

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -32,11 +34,13 @@ final class RowFetcher {
   private static final int REQUESTS_PER_TASK = 16;
   private static final long FIRST_TASK_WORK_BYTES = 1 << 20;
   private static final long LATER_TASK_WORK_BYTES = 256 << 10;
+  private static final int MAX_TOKEN_READ_COUNT = 4;
 
   private final SessionContext context;
   private final KeyspaceForks forks;
   private final ProposalWindow window;
   private final WriteScheduler scheduler;
+  private final Semaphore tokenReadPermits = new Semaphore(MAX_TOKEN_READ_COUNT);
   private final SequencedMap<WriteQueue, MissedRead> waitingReads = new LinkedHashMap<>();
 
   /** Oldest first. */
@@ -50,6 +54,9 @@ final class RowFetcher {
     final long appliedEntryCount;
     int runningTaskCount;
     boolean hasDryRuns;
+
+    /** Whether the row that missed is too large for a fetch. */
+    volatile boolean needsFork;
 
     /** The queue's {@link WriteQueue#executedCount} after the last request that it covers. */
     long endExecutedCount;
@@ -90,8 +97,7 @@ final class RowFetcher {
     if (queue.missCount > 1
         && findRows(queue) != null
         && requireNonNull(fetches.get(queue)).hasDryRuns) {
-      startTask(
-          queue, requireNonNull(fetches.get(queue)), FIRST_TASK_WORK_BYTES, missedRead::repeatRead);
+      startFirstTask(queue, requireNonNull(fetches.get(queue)), missedRead, _ -> {});
     } else {
       endFetch(queue);
       waitingReads.put(queue, missedRead);
@@ -139,13 +145,34 @@ final class RowFetcher {
     fetchCount++;
     List<Consumer<RowReader>> tasks =
         isFirstKeyMiss ? createLookupTasks(requests) : createDryRunTasks(requests);
-    Consumer<RowReader> firstRead = missedRead::repeatRead;
+    startFirstTask(queue, fetch, missedRead, tasks.isEmpty() ? _ -> {} : tasks.getFirst());
+    tasks.stream()
+        .skip(1)
+        .forEach(reads ->
+            startTask(
+                queue,
+                fetch,
+                (rows, snapshot) -> recordReads(rows, snapshot, LATER_TASK_WORK_BYTES, reads)));
+  }
+
+  /**
+   * Repeats {@code missedRead}, and then runs {@code laterReads}. A request that cannot move to a
+   * fork gets the row that it missed whatever its size, or it would miss for ever.
+   */
+  private void startFirstTask(
+      WriteQueue queue, Fetch fetch, MissedRead missedRead, Consumer<RowReader> laterReads) {
+    long maxMissedBytes = queue.canMoveToWorker ? FIRST_TASK_WORK_BYTES : MeteredRows.NO_LIMIT;
+    Consumer<RowReader> readAhead = missedRead::readAhead;
     startTask(
         queue,
         fetch,
-        FIRST_TASK_WORK_BYTES,
-        tasks.isEmpty() ? firstRead : firstRead.andThen(tasks.getFirst()));
-    tasks.stream().skip(1).forEach(task -> startTask(queue, fetch, LATER_TASK_WORK_BYTES, task));
+        (rows, snapshot) -> {
+          if (!recordReads(rows, snapshot, maxMissedBytes, missedRead::repeatRead)) {
+            fetch.needsFork = true;
+          } else {
+            recordReads(rows, snapshot, FIRST_TASK_WORK_BYTES, readAhead.andThen(laterReads));
+          }
+        });
   }
 
   private List<Consumer<RowReader>> createLookupTasks(List<Request> requests) {
@@ -182,22 +209,26 @@ final class RowFetcher {
     };
   }
 
-  private void startTask(
-      WriteQueue queue, Fetch fetch, long maxWorkBytes, Consumer<RowReader> reads) {
+  /** Returns false if {@code reads} stopped at {@code maxBytes} of work or of retained rows. */
+  private boolean recordReads(
+      FetchedRows rows, RowReader snapshot, long maxBytes, Consumer<RowReader> reads) {
+    try {
+      RowReader recorder = new FetchRecorder(rows, snapshot, maxBytes, tokenReadPermits);
+      reads.accept(new MeteredRows(recorder).limitWork(maxBytes));
+      return true;
+    } catch (WorkLimitException _) {
+      // The remaining requests get a fetch of their own, or a fork.
+      return false;
+    }
+  }
+
+  private void startTask(WriteQueue queue, Fetch fetch, BiConsumer<FetchedRows, RowReader> reads) {
     fetch.runningTaskCount++;
     Runnable task =
         () -> {
           FetchedRows rows = new FetchedRows();
           // After a failure the session ends, and with it the queue's wait.
-          var _ =
-              context.tryReadSnapshot(snapshot -> {
-                try {
-                  reads.accept(
-                      new MeteredRows(rows.createRecorder(snapshot)).limitWork(maxWorkBytes));
-                } catch (WorkLimitException _) {
-                  // The remaining requests get a fetch of their own, or a fork.
-                }
-              });
+          var _ = context.tryReadSnapshot(snapshot -> reads.accept(rows, snapshot));
           context.writerLoop().execute(() -> finishTask(queue, fetch, rows));
         };
     context.workers().executeTask(Workers.Pool.SHORT_READS, task);
@@ -209,6 +240,7 @@ final class RowFetcher {
       return;
     }
     if (fetch.equals(fetches.get(queue))) {
+      queue.needsFork = fetch.needsFork;
       scheduler.resumeQueue(queue);
     } else {
       fetchCount--;

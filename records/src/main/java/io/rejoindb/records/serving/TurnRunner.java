@@ -17,6 +17,7 @@ final class TurnRunner {
   private final WriterRows rows;
   private final MeteredRows meter;
   private final WriteScheduler scheduler;
+  private final ProposalWindow window;
   private final RowFetcher fetcher;
   private final ValueStager stager;
   private final LongWriteRunner longWrites;
@@ -33,12 +34,14 @@ final class TurnRunner {
       SessionContext context,
       WriterState state,
       WriteScheduler scheduler,
+      ProposalWindow window,
       RowFetcher fetcher,
       ValueStager stager) {
     keyspace = state.keyspace();
     rows = state.rows();
     meter = state.meter();
     this.scheduler = scheduler;
+    this.window = window;
     this.fetcher = fetcher;
     this.stager = stager;
     longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler);
@@ -63,6 +66,7 @@ final class TurnRunner {
       }
     } while (step == Step.EXECUTED
         && !queue.isEmpty()
+        && window.canIssueVersions()
         && meter.getWorkBytes() - startBytes < TURN_WORK_BYTES);
     rows.setFetchedRows(null);
 
@@ -74,6 +78,11 @@ final class TurnRunner {
     } else if (step != Step.FETCHING) {
       fetcher.endFetch(queue);
     }
+  }
+
+  /** Makes {@code queue} ready if it waits for the lock of a slot. */
+  void cancelLockWait(WriteQueue queue) {
+    longWrites.cancelLockWait(queue);
   }
 
   /** Returns whether the first request of {@code queue} is being staged, or is in a fork. */
@@ -110,7 +119,8 @@ final class TurnRunner {
     } catch (CacheMissException | WorkLimitException abort) {
       keyspace.rollBackRequest();
       if (abort instanceof CacheMissException
-          && (++queue.missCount < MAX_MISS_COUNT || !canMoveToWorker)) {
+          && ((++queue.missCount < MAX_MISS_COUNT && !queue.needsFork) || !canMoveToWorker)) {
+        queue.canMoveToWorker = canMoveToWorker;
         fetcher.fetchRows(queue, rows.getMissedRead());
         return Step.FETCHING;
       }

@@ -96,8 +96,7 @@ final class WriteExecutor {
   }
 
   private void startBuilder(WriterState state) {
-    ProposalWindow window =
-        new ProposalWindow(context, state.overlay(), this::onEntryProgress, this::stop);
+    ProposalWindow window = new ProposalWindow(context, state, this::onEntryProgress, this::stop);
     builder = new EntryBuilder(context, state, scheduler, window);
     if (!isStopped) {
       WriterHandle started = new WriterHandle(context, state.keyspace(), scheduler, builder);

@@ -33,6 +33,12 @@ final class WriteQueue {
   /** How often the first request has missed the cache. */
   int missCount;
 
+  /** Whether the first request could have moved to a fork at its last miss. */
+  boolean canMoveToWorker;
+
+  /** Whether the first request has missed a row that is too large for a fetch. */
+  boolean needsFork;
+
   /** The rest of the first batch. It is empty only if there is no later one. */
   private final ArrayDeque<Request> firstBatch = new ArrayDeque<>(2);
 
@@ -117,6 +123,7 @@ final class WriteQueue {
 
   private void advanceToNextRequest() {
     missCount = 0;
+    needsFork = false;
     if (isEmpty() && !laterBatches.isEmpty()) {
       Batch next = laterBatches.remove();
       addBatch(next.requests, next.arrivalNanos);

@@ -11,6 +11,7 @@ import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.records.store.SnapshotPin;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * those that the store has in memory. It remembers which read missed.
  */
 final class WriterRows implements RowReader {
-  private static final int MIN_FETCHED_ROW_COUNT = 2;
-
-  /** Each fetch of one scan reads this many times the rows that the last attempt got. */
-  private static final int SCAN_GROWTH_FACTOR = 4;
-
   private @Nullable RowReader stored;
   private @Nullable FetchedRows fetched;
   private @Nullable MissedRead missedRead;
@@ -59,16 +55,34 @@ final class WriterRows implements RowReader {
             ? getStoredRows().openCursor(range, order)
             : fetched.openCursor(range, order, getStoredRows());
     return new ForwardingCursor(cursor) {
-      private long neededRowCount = MIN_FETCHED_ROW_COUNT;
+      private long rowCount;
 
       @Override
       public boolean advance() {
         try {
-          boolean hasRow = super.advance();
-          neededRowCount += SCAN_GROWTH_FACTOR;
-          return hasRow;
+          rowCount++;
+          return super.advance();
         } catch (CacheMissException miss) {
-          missedRead = new MissedRead.Scan(range, order, neededRowCount);
+          missedRead = new MissedRead.Scan(range, order, rowCount, null);
+          throw miss;
+        }
+      }
+
+      @Override
+      public byte[] getValue() {
+        return readValue(super::getValue);
+      }
+
+      @Override
+      public byte[] getValuePrefix(int length) {
+        return readValue(() -> super.getValuePrefix(length));
+      }
+
+      private byte[] readValue(Supplier<byte[]> read) {
+        try {
+          return read.get();
+        } catch (CacheMissException miss) {
+          missedRead = new MissedRead.Scan(range, order, rowCount, getKey());
           throw miss;
         }
       }

@@ -26,11 +26,9 @@ final class ChangeCoalescer {
       byte family = change.key().bytes()[0];
       boolean isRecord = family == RowFamily.RECORD.getPrefix();
       Long deletingTransaction = deletingTransactionsByFamily.get(family);
-      // A record's deletion is part of the result even if its key is then created again.
       boolean isIntermediate =
           (deletingTransaction != null && deletingTransaction == row.transactionNumber)
-              || (row.replacingTransactionNumber == row.transactionNumber
-                  && !(isRecord && change.tag() == EntryPayload.TAG_DELETE));
+              || row.isIntermediate();
       if (!isIntermediate) {
         boolean isSuperseded = deletingTransaction != null || row.isReplaced();
         selected.add(isSuperseded ? EntryAnnotation.wrapSuperseded(change) : change);

@@ -44,6 +44,11 @@ public final class ConcatenatedCursor implements RowCursor {
   }
 
   @Override
+  public int getValueLength() {
+    return requireNonNull(current).getValueLength();
+  }
+
+  @Override
   public byte[] getValuePrefix(int length) {
     return requireNonNull(current).getValuePrefix(length);
   }

@@ -24,6 +24,11 @@ public abstract class ForwardingCursor implements RowCursor {
   }
 
   @Override
+  public int getValueLength() {
+    return delegate.getValueLength();
+  }
+
+  @Override
   public byte[] getValuePrefix(int length) {
     return delegate.getValuePrefix(length);
   }

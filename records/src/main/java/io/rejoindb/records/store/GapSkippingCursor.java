@@ -97,6 +97,11 @@ final class GapSkippingCursor implements RowCursor {
   }
 
   @Override
+  public int getValueLength() {
+    return requireNonNull(rows).getValueLength();
+  }
+
+  @Override
   public byte[] getValuePrefix(int length) {
     return requireNonNull(rows).getValuePrefix(length);
   }

@@ -49,6 +49,11 @@ final class KeyListCursor implements RowCursor {
   }
 
   @Override
+  public int getValueLength() {
+    return getValue().length;
+  }
+
+  @Override
   public byte[] getValuePrefix(int length) {
     return getValue();
   }

@@ -70,6 +70,11 @@ final class MergingCursor implements RowCursor {
   }
 
   @Override
+  public int getValueLength() {
+    return currentChange != null ? getValue().length : requireNonNull(stored).getValueLength();
+  }
+
+  @Override
   public byte[] getValuePrefix(int length) {
     return currentChange != null ? getValue() : requireNonNull(stored).getValuePrefix(length);
   }

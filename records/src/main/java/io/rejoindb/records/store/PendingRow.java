@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 final class PendingRow {
   static final long NO_TRANSACTION = Long.MAX_VALUE;
 
-  private static final int ROW_OVERHEAD_BYTES = 128;
+  static final int ROW_OVERHEAD_BYTES = 128;
+  private static final RowChange DISCARDED = RowChange.delete(new RowKey(new byte[0]));
 
-  final RowChange change;
+  RowChange change;
   final long ordinal;
   final long transactionNumber;
   private final int sizeBytes;
@@ -24,6 +25,26 @@ final class PendingRow {
     this.ordinal = ordinal;
     this.transactionNumber = transactionNumber;
     sizeBytes = (change.isLogData() ? 0 : ROW_OVERHEAD_BYTES) + change.getEncodedSize();
+  }
+
+  /**
+   * Returns whether the change is not in the result of its transaction, which has replaced it. A
+   * record's deletion is part of the result even if its key is then created again.
+   */
+  boolean isIntermediate() {
+    return replacingTransactionNumber == transactionNumber
+        && !(change.tag() == EntryPayload.TAG_DELETE
+            && change.key().bytes()[0] == RowFamily.RECORD.getPrefix());
+  }
+
+  /** Frees an intermediate change that no rollback can restore. */
+  void discardChange() {
+    change = DISCARDED;
+    replaced = null;
+  }
+
+  boolean isDiscarded() {
+    return change.key().bytes().length == 0;
   }
 
   boolean isReplaced() {

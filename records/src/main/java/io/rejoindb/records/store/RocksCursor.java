@@ -11,6 +11,7 @@ import org.rocksdb.Status;
 
 /** A scan of RocksDB. It is bounded, so it never skips tombstones outside its range. */
 final class RocksCursor implements RowCursor {
+  private static final byte[] NO_BYTES = {};
   private static final RowRange ALL_ROWS =
       new RowRange(new RowKey(new byte[] {0}), new RowKey(new byte[] {(byte) 0xff}));
 
@@ -100,6 +101,11 @@ final class RocksCursor implements RowCursor {
   @Override
   public byte[] getValue() {
     return iterator.value();
+  }
+
+  @Override
+  public int getValueLength() {
+    return iterator.value(NO_BYTES);
   }
 
   @Override

@@ -9,6 +9,9 @@ public interface RowCursor extends AutoCloseable {
 
   byte[] getValue();
 
+  /** Returns the length of the value, without a copy of it. */
+  int getValueLength();
+
   /** Returns an array that starts with the first {@code length} bytes of the value. */
   byte[] getValuePrefix(int length);
 

@@ -1,7 +1,5 @@
 package io.rejoindb.records.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.consensus.model.GroupFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +7,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +21,15 @@ import org.jspecify.annotations.Nullable;
  * overlay is thus the same in every state that the store can be in, and needs no snapshot.
  */
 public final class RowOverlay implements RowReader {
-  /** Rows are grouped by this many leading bytes (family and slot), to keep the trees shallow. */
-  private static final int BUCKET_PREFIX_LENGTH = 3;
-
   private final RowReader store;
-  private final Map<Integer, TreeMap<RowKey, PendingRow>> buckets = new HashMap<>();
+  private final PendingRowIndex index = new PendingRowIndex();
   private final Map<Byte, PendingRow> latestFamilyDeletions = new HashMap<>();
   private final ArrayDeque<List<PendingRow>> sealedEntries = new ArrayDeque<>();
   private List<PendingRow> openEntry = new ArrayList<>();
+
+  /** The rows of {@link #openEntry} that are discarded, but not removed yet. */
+  private int discardedCount;
+
   private long nextOrdinal;
   private long transactionNumber;
   private long openBytes;
@@ -40,8 +41,7 @@ public final class RowOverlay implements RowReader {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    TreeMap<RowKey, PendingRow> bucket = buckets.get(getBucketId(key));
-    PendingRow row = bucket == null ? null : bucket.get(key);
+    PendingRow row = index.findRow(key);
     long deletionOrdinal = findFamilyDeletion(key);
     if (row != null && row.ordinal > deletionOrdinal) {
       countWork(row.getSizeBytes());
@@ -53,13 +53,11 @@ public final class RowOverlay implements RowReader {
   @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
     long deletionOrdinal = findFamilyDeletion(range.start());
-    NavigableMap<RowKey, PendingRow> rows = findRows(range);
     Iterator<RowChange> changes =
-        (order == ScanOrder.ASCENDING ? rows : rows.descendingMap())
-            .values().stream()
-                .filter(row -> row.ordinal > deletionOrdinal)
-                .map(this::visitRow)
-                .iterator();
+        streamRows(range, order)
+            .filter(row -> visitRow(row, deletionOrdinal))
+            .map(row -> row.change)
+            .iterator();
     return new MergingCursor(
         changes, deletionOrdinal < 0 ? store.openCursor(range, order) : null, order);
   }
@@ -71,6 +69,7 @@ public final class RowOverlay implements RowReader {
 
   /** Adds the changes of the open entry of {@code other}. */
   public void addOpenChanges(RowOverlay other) {
+    other.removeDiscardedRows();
     for (PendingRow row : other.openEntry) {
       // An annotation may refer to a deletion that has been replaced.
       if (!row.isReplaced() || row.change.tag() == EntryPayload.TAG_DELETE) {
@@ -89,14 +88,15 @@ public final class RowOverlay implements RowReader {
         byte[] family = {range.start().bytes()[0]};
         copy.addChange(RowChange.deleteRange(RowRange.ofPrefix(family)));
       }
-      for (PendingRow row : findRows(range).values()) {
-        if (row.ordinal > deletionOrdinal) {
-          copy.addChange(row.change);
-        }
-      }
+      index
+          .iterateRows(range, ScanOrder.ASCENDING)
+          .forEachRemaining(row -> {
+            if (row.ordinal > deletionOrdinal && copy.index.findRow(row.change.key()) == null) {
+              copy.addChange(row.change);
+              countWork(pin.retainRow(row));
+            }
+          });
     }
-    countWork(copy.openBytes);
-    pin.addRetainedBytes(copy.openBytes);
     return copy.openEntry.isEmpty() ? copy.store : copy;
   }
 
@@ -127,14 +127,43 @@ public final class RowOverlay implements RowReader {
   }
 
   /** Returns a value for {@link #rollBack}, valid until the entry is sealed. */
-  public int createSavepoint() {
-    return openEntry.size();
+  public long createSavepoint() {
+    return nextOrdinal;
+  }
+
+  /**
+   * Gives {@code savepoint} up, and discards the changes of the current transaction that those made
+   * since then have replaced. It keeps the changes before {@code enclosingSavepoint}, which must be
+   * the latest savepoint that is still in use.
+   */
+  public void releaseSavepoint(long savepoint, long enclosingSavepoint) {
+    for (int rowIndex = openEntry.size() - 1;
+        rowIndex >= 0 && openEntry.get(rowIndex).ordinal >= savepoint;
+        rowIndex--) {
+      PendingRow row = openEntry.get(rowIndex);
+      for (PendingRow replaced;
+          (replaced = row.replaced) != null
+              && replaced.ordinal >= enclosingSavepoint
+              && replaced.isIntermediate(); ) {
+        row.replaced = replaced.replaced;
+        openBytes -= replaced.getSizeBytes();
+        replaced.discardChange();
+        discardedCount++;
+      }
+    }
+    if (discardedCount > openEntry.size() / 2) {
+      removeDiscardedRows();
+    }
   }
 
   /** Discards the changes made since {@code savepoint}. */
-  public void rollBack(int savepoint) {
-    while (openEntry.size() > savepoint) {
+  public void rollBack(long savepoint) {
+    while (!openEntry.isEmpty() && openEntry.getLast().ordinal >= savepoint) {
       PendingRow row = openEntry.removeLast();
+      if (row.isDiscarded()) {
+        discardedCount--;
+        continue;
+      }
       openBytes -= row.getSizeBytes();
       PendingRow replaced = row.replaced;
       if (replaced == null) {
@@ -158,6 +187,7 @@ public final class RowOverlay implements RowReader {
 
   /** Closes the open entry and returns its payload. */
   public byte[] sealEntry(GroupFormat format) {
+    removeDiscardedRows();
     List<RowChange> changes = ChangeCoalescer.coalesceChanges(openEntry);
     if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
       changes.removeIf(RowChange::isLogData);
@@ -180,9 +210,23 @@ public final class RowOverlay implements RowReader {
     }
   }
 
-  private RowChange visitRow(PendingRow row) {
+  private void removeDiscardedRows() {
+    if (discardedCount > 0) {
+      openEntry.removeIf(PendingRow::isDiscarded);
+      discardedCount = 0;
+    }
+  }
+
+  private Stream<PendingRow> streamRows(RowRange range, ScanOrder order) {
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(index.iterateRows(range, order), Spliterator.ORDERED),
+        false);
+  }
+
+  /** Counts the work of a scan for {@code row}, and returns whether it follows the deletion. */
+  private boolean visitRow(PendingRow row, long deletionOrdinal) {
     countWork(row.getSizeBytes());
-    return row.change;
+    return row.ordinal > deletionOrdinal;
   }
 
   private void addChange(RowChange change) {
@@ -203,19 +247,14 @@ public final class RowOverlay implements RowReader {
     RowKey key = row.change.key();
     return row.change.isFamilyDeletion()
         ? latestFamilyDeletions.put(key.bytes()[0], row)
-        : buckets.computeIfAbsent(getBucketId(key), _ -> new TreeMap<>()).put(key, row);
+        : index.putRow(row);
   }
 
   private void removeRow(PendingRow row) {
     if (row.change.isFamilyDeletion()) {
       latestFamilyDeletions.remove(row.change.key().bytes()[0]);
     } else if (!row.change.isRange() && !row.change.isLogData()) {
-      Integer bucketId = getBucketId(row.change.key());
-      TreeMap<RowKey, PendingRow> bucket = requireNonNull(buckets.get(bucketId));
-      bucket.remove(row.change.key());
-      if (bucket.isEmpty()) {
-        buckets.remove(bucketId);
-      }
+      index.removeRow(row.change.key());
     }
   }
 
@@ -223,32 +262,5 @@ public final class RowOverlay implements RowReader {
   private long findFamilyDeletion(RowKey key) {
     PendingRow deletion = latestFamilyDeletions.get(key.bytes()[0]);
     return deletion == null ? -1 : deletion.ordinal;
-  }
-
-  private NavigableMap<RowKey, PendingRow> findRows(RowRange range) {
-    TreeMap<RowKey, PendingRow> rows = new TreeMap<>();
-    if (range.isEmpty()) {
-      return rows;
-    }
-    int firstId = getBucketId(range.start());
-    int lastId = getBucketId(range.end());
-    if (firstId == lastId) {
-      return buckets.getOrDefault(firstId, rows).subMap(range.start(), true, range.end(), false);
-    }
-    buckets.forEach((id, bucket) -> {
-      if (id >= firstId && id <= lastId) {
-        rows.putAll(bucket.subMap(range.start(), range.end()));
-      }
-    });
-    return rows;
-  }
-
-  private static int getBucketId(RowKey key) {
-    byte[] bytes = key.bytes();
-    int id = 0;
-    for (int index = 0; index < BUCKET_PREFIX_LENGTH; index++) {
-      id = id << Byte.SIZE | (index < bytes.length ? bytes[index] & 0xff : 0);
-    }
-    return id;
   }
 }

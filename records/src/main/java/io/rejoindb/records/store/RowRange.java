@@ -15,6 +15,11 @@ public record RowRange(RowKey start, RowKey end) {
     return new RowRange(new RowKey(prefix), new RowKey(end));
   }
 
+  /** Returns the range that holds only the row at {@code key}. */
+  public static RowRange ofRow(RowKey key) {
+    return new RowRange(key, key.getSuccessor());
+  }
+
   /** Returns the part of this range that is at or above {@code key}. */
   public RowRange startAt(RowKey key) {
     return key.compareTo(start) > 0 ? new RowRange(key, end) : this;

@@ -1,12 +1,22 @@
 package io.rejoindb.records.store;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One consistent state of the rows. Methods throw {@link StoreException} if the store fails. */
 public interface RowReader {
   /** Returns the value of a row, which the caller must not modify, or null if there is none. */
   byte @Nullable [] getValue(RowKey key);
+
+  /**
+   * Like {@link #getValue(RowKey)}. A reader of the disk passes the length of a value that is
+   * larger than a chunk to {@code lengthCheck}, which may throw, before it copies the value to the
+   * heap.
+   */
+  default byte @Nullable [] getValue(RowKey key, IntConsumer lengthCheck) {
+    return getValue(key);
+  }
 
   /** Returns whether {@link #getValue} would probably throw no {@link CacheMissException}. */
   default boolean isInMemory(RowKey key) {
@@ -39,7 +49,7 @@ public interface RowReader {
    * Returns a reader in which the rows of {@code ranges} stay as they are now, until {@code pin} is
    * released. Any thread may read it under a lease of {@code pin}.
    *
-   * @param ranges disjoint ranges, each within one family
+   * @param ranges ranges, each within one family
    * @throws CacheMissException if this reader has no state that lasts
    */
   default RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.store;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state at one moment. Reads may block on the disk. It keeps the store open. */
@@ -26,6 +27,11 @@ public final class RowSnapshot implements RowView {
   @Override
   public byte @Nullable [] getValue(RowKey key) {
     return source.readValue(shared.options, key, sequence);
+  }
+
+  @Override
+  public byte @Nullable [] getValue(RowKey key, IntConsumer lengthCheck) {
+    return source.readValue(shared.options, key, sequence, lengthCheck);
   }
 
   @Override

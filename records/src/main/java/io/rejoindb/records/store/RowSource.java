@@ -1,5 +1,7 @@
 package io.rejoindb.records.store;
 
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -11,9 +13,34 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB with the two structures that speed up reading it. */
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
+  /** Holds a chunk, or a record that is not in chunks. */
+  private static final ThreadLocal<byte[]> VALUE_BUFFER =
+      ThreadLocal.withInitial(() -> new byte[129 << 10]);
+
   /** Reads a row from the cache at {@code sequence}, or else from RocksDB at or after it. */
   byte @Nullable [] readValue(ReadOptions options, RowKey key, long sequence) {
     return cache.readThrough(key, sequence, missedKey -> readStoredValue(options, missedKey));
+  }
+
+  /** See {@link RowReader#getValue(RowKey, IntConsumer)}. {@code options} must have a snapshot. */
+  byte @Nullable [] readValue(
+      ReadOptions options, RowKey key, long sequence, IntConsumer lengthCheck) {
+    return cache.readThrough(key, sequence, _ -> readCheckedValue(options, key, lengthCheck));
+  }
+
+  private byte @Nullable [] readCheckedValue(
+      ReadOptions options, RowKey key, IntConsumer lengthCheck) {
+    try {
+      byte[] buffer = VALUE_BUFFER.get();
+      int length = database.get(options, key.bytes(), buffer);
+      if (length <= buffer.length) {
+        return length == RocksDB.NOT_FOUND ? null : Arrays.copyOf(buffer, length);
+      }
+      lengthCheck.accept(length);
+      return readStoredValue(options, key);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translateUnchecked(failure);
+    }
   }
 
   private byte @Nullable [] readStoredValue(ReadOptions options, RowKey key) {

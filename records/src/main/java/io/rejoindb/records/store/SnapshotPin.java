@@ -1,5 +1,7 @@
 package io.rejoindb.records.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * store from closing: the pinned rows are read only under a lease, which each slice takes anew.
  */
 public final class SnapshotPin {
+  private final Set<Long> retainedOrdinals = new HashSet<>();
   private @Nullable PinnedRows snapshot;
 
   private long retainedBytes;
@@ -40,7 +43,11 @@ public final class SnapshotPin {
     return snapshot;
   }
 
-  void addRetainedBytes(long bytes) {
+  /** Counts a copy of {@code row}, and returns its size. All copies share the key and the value. */
+  long retainRow(PendingRow row) {
+    long bytes =
+        retainedOrdinals.add(row.ordinal) ? row.getSizeBytes() : PendingRow.ROW_OVERHEAD_BYTES;
     retainedBytes += bytes;
+    return bytes;
   }
 }

@@ -28,7 +28,7 @@ class TombstoneTest extends RocksStoreFixture {
       overlay.deleteFamily(RowFamily.RECORD);
       overlay.putRow(createKey(id), new byte[1]);
     }
-    int savepoint = overlay.createSavepoint();
+    long savepoint = overlay.createSavepoint();
     overlay.deleteFamily(RowFamily.RECORD);
     overlay.rollBack(savepoint);
     applyPayload(overlay.sealEntry(GroupFormat.LATEST));

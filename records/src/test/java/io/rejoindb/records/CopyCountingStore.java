@@ -1,0 +1,107 @@
+package io.rejoindb.records;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.store.ForwardingCursor;
+import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
+import io.rejoindb.records.store.RowStore;
+import io.rejoindb.records.store.RowView;
+import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.records.store.SnapshotPin;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the bytes of values that the snapshots of a store on disk would copy to the heap. */
+final class CopyCountingStore implements RowStore {
+  long copiedBytes;
+
+  private final RowStore store;
+
+  CopyCountingStore(RowStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public LogIndex getAppliedIndex() {
+    return store.getAppliedIndex();
+  }
+
+  @Override
+  public void retainCache() {
+    store.retainCache();
+  }
+
+  @Override
+  public void releaseCache() {
+    store.releaseCache();
+  }
+
+  @Override
+  public RowReader getCachedRows() {
+    return store.getCachedRows();
+  }
+
+  @Override
+  public @Nullable RowView tryOpenResidentRows() {
+    return store.tryOpenResidentRows();
+  }
+
+  @Override
+  public @Nullable RowView tryOpenSnapshot() {
+    RowView snapshot = store.tryOpenSnapshot();
+    return snapshot == null ? null : new CountingView(snapshot);
+  }
+
+  private final class CountingView implements RowView {
+    private final RowView snapshot;
+
+    CountingView(RowView snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(RowKey key) {
+      return getValue(key, _ -> {});
+    }
+
+    @Override
+    public byte @Nullable [] getValue(RowKey key, IntConsumer lengthCheck) {
+      byte[] value = snapshot.getValue(key);
+      if (value != null) {
+        lengthCheck.accept(value.length);
+        copiedBytes += value.length;
+      }
+      return value;
+    }
+
+    @Override
+    public RowCursor openCursor(RowRange range, ScanOrder order) {
+      return new ForwardingCursor(snapshot.openCursor(range, order)) {
+        @Override
+        public byte[] getValue() {
+          byte[] value = super.getValue();
+          copiedBytes += value.length;
+          return value;
+        }
+      };
+    }
+
+    @Override
+    public RowReader pinRows(List<RowRange> ranges, SnapshotPin pin) {
+      return snapshot.pinRows(ranges, pin);
+    }
+
+    @Override
+    public LogIndex getAppliedIndex() {
+      return snapshot.getAppliedIndex();
+    }
+
+    @Override
+    public void close() {
+      snapshot.close();
+    }
+  }
+}

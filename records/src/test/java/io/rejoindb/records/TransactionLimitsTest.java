@@ -1,0 +1,177 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.SchedulingTest.createCommands;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.serving.Workers;
+import io.rejoindb.resp.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The limits of a transaction count its result and its reply, not its intermediate states. */
+class TransactionLimitsTest {
+  private final SteppedReplica replica = new SteppedReplica();
+
+  @ParameterizedTest
+  @CsvSource({"125000, false", "125000, true", "1000000, false"})
+  void repeatedUpdatesOfOneValueCountOnce(int valueBytes, boolean isTxn) {
+    replica.call("SETRANGE {t}a " + (valueBytes - 1) + " x");
+    List<String> commands = List.of(createCommands(1000, index -> "SETBIT {t}a " + index + " 1"));
+    int entryCount = replica.log.size();
+    assertNoErrors(
+        isTxn ? List.of("RJ.TXN {t} DO 4 " + String.join(" DO 4 ", commands)) : commands);
+    assertThat(replica.call("GETRANGE {t}a 0 125")).isEqualTo("\u00ff".repeat(125) + "\0");
+    assertThat(replica.log.subList(entryCount, replica.log.size()))
+        .allMatch(entry -> entry.payload().length < 200_000);
+  }
+
+  @Test
+  void abortedTxnRestoresTheValueThatEarlierCommandsLeft() {
+    replica.call("SET {t}a 10");
+    List<Reply> replies =
+        runTransaction(
+            List.of(
+                "INCR {t}a",
+                "INCR {t}a",
+                "RJ.TXN {t} DO 2 INCR {t}a DO 2 INCR {t}a DO 2 DEL {t}a DO 2 INCR {t}a DO 2 HLEN {t}a",
+                "GET {t}a"));
+    assertThat(TestConnection.format(replies.get(2))).startsWith("TXNABORT");
+    assertThat(TestConnection.format(replies.get(3))).isEqualTo("12");
+    assertThat(replica.call("GET {t}a")).isEqualTo("12");
+  }
+
+  @Test
+  void stagedValuesOfFailedCommandsDoNotCount() {
+    MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+    group.call("SETRANGE {t}large 8000000 x");
+    String abortedTxn = "RJ.TXN {t} DO 3 SET {t}a " + "x".repeat(7_000_000) + " DO 2 HLEN {t}a";
+    List<Reply> replies =
+        group.executeRequest(List.of(abortedTxn, abortedTxn, "COPY {t}large {t}b"));
+    assertThat(TestConnection.format(replies.getFirst())).startsWith("TXNABORT");
+    assertThat(TestConnection.format(replies.getLast())).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MSET {t}a%1$d %2$s {t}b%1$d %2$s, MGET {t}a%1$d {t}b%1$d",
+    "HSET {t}h a%1$d %2$s b%1$d %2$s, HMGET {t}h a%1$d b%1$d"
+  })
+  void smallAggregatesDoNotCountThePendingRowsOfTheirSlot(String write, String read) {
+    List<String> commands = new ArrayList<>();
+    for (int index = 0; index < 3000; index++) {
+      Collections.addAll(commands, write.formatted(index, "v".repeat(100)), read.formatted(index));
+    }
+    assertNoErrors(commands);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MSET {t}a%1$d %2$s {t}b%1$d %2$s, MGET {t}a%1$d {t}b%1$d",
+    "HSET {t}h a%1$d %2$s b%1$d %2$s, HMGET {t}h a%1$d b%1$d"
+  })
+  void streamedAggregatesCountOnlyTheirOwnPendingRows(String write, String read) {
+    List<String> commands = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      Collections.addAll(commands, write.formatted(index, "v".repeat(600)), read.formatted(index));
+    }
+    assertNoErrors(commands);
+  }
+
+  @Test
+  void streamedValuesDoNotCountAsRead() {
+    List<String> commands = new ArrayList<>(List.of("SET {t}a " + "v".repeat(100_000)));
+    commands.addAll(Collections.nCopies(3000, "GET {t}a"));
+    assertNoErrors(commands);
+  }
+
+  @Test
+  void dataThatACommandOnlyInspectsIsNotHeldAfterIt() {
+    replica.call("SET {t}a " + "v".repeat(100_000));
+    MemoryBudget budget = new MemoryBudget(16 << 20);
+    SteppedConnection connection =
+        new SteppedConnection(replica, budget) {
+          @Override
+          public boolean reserveReplyMemory(Call call) {
+            throw new AssertionError("the reply needs more than the budget");
+          }
+        };
+    connection.send("RJ.TXN {t}" + " IF {t}a VALUE NE x".repeat(2000) + " DO 2 INCR {t}b");
+    replica.runUntilIdle();
+    assertThat(connection.getReplies()).containsExactly("[1 [1]]");
+  }
+
+  /** Deleting the fields would take 30 MB. */
+  @Test
+  void readsOfExpiredHashesWriteNothing() {
+    String fields =
+        String.join("", createCommands(250, index -> " " + index + "n".repeat(4000) + " 1"));
+    replica.start(createCommands(30, index -> "HSET {t}" + index + fields));
+    replica.start(createCommands(30, index -> "PEXPIRE {t}" + index + " 10"));
+    // The sweeper starts 50 ms after the first expiry.
+    replica.advanceTime(Duration.ofMillis(20));
+    List<String> commands =
+        new ArrayList<>(List.of(createCommands(30, index -> "EXISTS {t}" + index)));
+    commands.add("SET {t}written 1");
+    int entryCount = replica.log.size();
+    assertNoErrors(commands);
+    assertThat(replica.log.subList(entryCount, replica.log.size()))
+        .allMatch(entry -> entry.payload().length < 1000);
+    replica.advanceTime(Duration.ofMillis(100));
+    assertThat(replica.call("DBSIZE")).isEqualTo("1");
+  }
+
+  @Test
+  void streamedMgetDoesNotConflictWithTheExpiryOfAnotherKey() {
+    replica.call("SET {t}a " + "v".repeat(1000));
+    replica.call("SET {t}unrelated 1 PX 10");
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection connection =
+        startTransaction(List.of("LCS {t}a {t}a LEN", "INCR {t}c", "MGET" + " {t}a".repeat(1000)));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.advanceTime(Duration.ofMillis(20));
+    replica.deliverResults(results);
+    assertThat(connection.getReplies()).hasSize(1);
+    assertThat(replica.call("GET {t}c")).isEqualTo("1");
+  }
+
+  @Test
+  void streamedMgetConflictsWithTheExpiryOfItsLastKey() {
+    replica.call("SET {t}a " + "v".repeat(1000));
+    replica.call("SET {t}last 1 PX 10");
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    SteppedConnection connection =
+        startTransaction(
+            List.of("LCS {t}a {t}a LEN", "INCR {t}c", "MGET" + " {t}a".repeat(1000) + " {t}last"));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.advanceTime(Duration.ofMillis(20));
+    replica.deliverResults(results);
+    assertThat(connection.getReplies()).isEmpty();
+    replica.releaseAll();
+    assertThat(replica.call("GET {t}c")).isEqualTo("1");
+  }
+
+  private void assertNoErrors(List<String> commands) {
+    assertThat(
+            runTransaction(commands).stream().filter(Reply.SimpleError.class::isInstance).limit(1))
+        .isEmpty();
+  }
+
+  private List<Reply> runTransaction(List<String> commands) {
+    return TestConnection.getElements(
+        startTransaction(commands).calls.getFirst().request.getReply());
+  }
+
+  private SteppedConnection startTransaction(List<String> commands) {
+    SteppedConnection connection =
+        new SteppedConnection(replica, new MemoryBudget(1L << 30)).sendTransaction(commands);
+    replica.runUntilIdle();
+    return connection;
+  }
+}
