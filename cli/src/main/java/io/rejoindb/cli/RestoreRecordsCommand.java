@@ -1,10 +1,18 @@
 package io.rejoindb.cli;
 
+import io.rejoindb.cli.backup.BackupManifest;
+import io.rejoindb.cli.backup.RestorePoint;
 import io.rejoindb.cli.transfer.RecordRestore;
+import io.rejoindb.cli.transfer.RecordSelection;
 import io.rejoindb.cli.transfer.WriteCounts;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.ClusterId;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,19 +37,47 @@ final class RestoreRecordsCommand implements Callable<Integer> {
       description = "Delete the selected keys that did not exist then.")
   boolean deletesOthers;
 
+  @Option(
+      names = "--from-cluster",
+      paramLabel = "ID",
+      description =
+          "The backup's cluster id. --overwrite and --delete-others need it if that is another cluster.")
+  @Nullable UUID sourceClusterId;
+
   @Override
   public Integer call() throws IOException {
-    try (RejoinClient client = write.connect(write.cluster.configOption.loadConfig())) {
+    ClusterConfig config = write.cluster.configOption.loadConfig();
+    RecordSelection selectedRecords = selection.createSelection();
+    RestorePoint selectedPoint = point.selectPoint();
+    checkSourceCluster(selectedPoint, config.getClusterId());
+    try (RejoinClient client = write.connect(config)) {
       WriteCounts counts =
           new RecordRestore(
                   client,
                   deletesOthers ? write.cluster.openClient() : null,
-                  selection.createSelection(),
+                  selectedRecords,
                   write.createOptions(report::printProgress),
                   workDirectory.value)
-              .restoreRecords(point.selectPoint());
+              .restoreRecords(selectedPoint);
       report.printReport(counts, counts.toText());
       return 0;
+    }
+  }
+
+  private void checkSourceCluster(RestorePoint selectedPoint, ClusterId liveId) {
+    if (sourceClusterId == null && !write.overwrites && !deletesOthers) {
+      return;
+    }
+    ClusterId expectedId = sourceClusterId == null ? liveId : new ClusterId(sourceClusterId);
+    BackupManifest manifest = selectedPoint.manifest();
+    if (!manifest.clusterId().equals(expectedId)) {
+      throw new ConfigException(
+          "%s is a backup of cluster %s (%s), not of %s; if that is intended, pass --from-cluster %2$s"
+              .formatted(
+                  selectedPoint.backupName(),
+                  manifest.clusterId(),
+                  manifest.layout().name(),
+                  expectedId));
     }
   }
 }

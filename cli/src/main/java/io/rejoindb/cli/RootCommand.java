@@ -122,6 +122,8 @@ public final class RootCommand {
             MemberName.class,
             createConverter(text -> new MemberName(text.strip().toLowerCase(Locale.ROOT))))
         .setCaseInsensitiveEnumValuesAllowed(true)
+        // A value such as --prefix @user is text, not the name of a file of arguments.
+        .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))

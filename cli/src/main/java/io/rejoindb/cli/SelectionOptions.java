@@ -12,6 +12,8 @@ import picocli.CommandLine.Option;
 
 /** {@code --group} and {@code --prefix}. */
 final class SelectionOptions {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   @Option(
       names = "--group",
       paramLabel = "ID",
@@ -28,6 +30,12 @@ final class SelectionOptions {
     // An unset shell variable must not widen a restore to the whole cluster.
     if ("".equals(prefix)) {
       throw new ConfigException("--prefix is empty; omit it to select all keys");
+    }
+    // The JVM replaces the bytes of an argument that the locale's encoding lacks.
+    if (prefix != null && prefix.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new ConfigException(
+          "--prefix is not valid %s; set LC_ALL to an installed locale with its encoding"
+              .formatted(System.getProperty("native.encoding")));
     }
     return new RecordSelection(groups.stream().distinct().toList(), requireNonNullElse(prefix, ""));
   }

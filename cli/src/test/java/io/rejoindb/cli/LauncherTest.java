@@ -29,7 +29,7 @@ class LauncherTest {
       """;
   private static final String JAVA_STUB =
       """
-      printf '%s\\n' "pid=$$" "$@"
+      printf '%s\\n' "pid=$$" "LC_ALL=${LC_ALL:-}" "$@"
       for argument; do
         case $argument in
           -Drejoindb.aotCache=*) cache=${argument#*=} ;;
@@ -145,6 +145,11 @@ class LauncherTest {
         .anyMatch(argument -> argument.startsWith("-XX:AOTCache="));
   }
 
+  @Test
+  void decodesTheArgumentsOfARestoreAsUtf8WithoutALocale() throws Exception {
+    assertThat(readOutput(start("restore-records"))).contains("LC_ALL=C.UTF-8");
+  }
+
   private Path buildImage() throws Exception {
     assertThat(readOutput(start("status"))).contains("status");
     return checkout.resolve(".build/current").toRealPath();
@@ -156,6 +161,7 @@ class LauncherTest {
     builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
     builder.environment().put("BUILD_LOG", directory.resolve("builds").toString());
     builder.environment().remove("REJOINDB_CACHE_DIRECTORY");
+    builder.environment().put("LC_ALL", "C");
     return builder.start();
   }
 

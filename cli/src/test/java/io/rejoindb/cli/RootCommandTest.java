@@ -56,6 +56,7 @@ class RootCommandTest {
           init --config c --timeout 5                          | expected a duration
           force-recover --config c --group 0                   | --accept-data-loss
           force-recover --config c --accept-data-loss=false    | requires --accept-data-loss
+          export --config c --directory d --prefix m\uFFFDnchen | --prefix is not valid
           drain --config c --parallel 0 db1                    | expected a positive integer
           replica --config c --name a --volume v --listen db1  | expected HOST:PORT
           """)
@@ -63,6 +64,16 @@ class RootCommandTest {
     assertThat(execute(commandLine.split(" ", -1))).isEqualTo(2);
     assertThat(errorOutput.toString()).contains(expectedMessage).doesNotContain("\tat ");
     assertThat(output.toString()).isEmpty();
+  }
+
+  @Test
+  void anArgumentNeverNamesAFileOfArguments() throws IOException {
+    String prefix = "@" + Files.writeString(directory.resolve("user"), "order:");
+    String[] arguments = {"export", "--config=c", "--directory=d", "--prefix", prefix};
+
+    var result = RootCommand.createCommandLine(arguments).parseArgs(arguments).subcommand();
+
+    assertThat(result.matchedOptionValue("--prefix", "")).isEqualTo(prefix);
   }
 
   @Test

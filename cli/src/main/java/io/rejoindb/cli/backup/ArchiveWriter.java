@@ -19,11 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveWriter {
   private static final int SEGMENT_BYTES = 8 << 20;
-  private static final Duration SYNC_INTERVAL = Duration.ofMillis(500);
 
   private final GroupArchive archive;
-  private final LogIndex startIndex;
+  private final ArchiveClock clock = new ArchiveClock();
+  private volatile LogIndex startIndex;
   private LogPosition position;
   private @Nullable SlotOwnership ownership;
   private @Nullable Path segment;
   private long segmentBytes;
-  private long coveredMillis;
-  private long syncNanos = System.nanoTime();
+  private boolean isClockSetBack;
 
   private ArchiveWriter(GroupArchive archive, LogPosition position) throws IOException {
     this.archive = archive;
@@ -58,11 +55,13 @@ final class ArchiveWriter {
    */
   static synchronized ArchiveWriter resumeArchive(
       GroupArchive archive, @Nullable GroupBackup backup, LogPosition logEnd) throws IOException {
-    Optional<LogPosition> position = archive.findLastPosition();
-    if (position.isPresent()) {
-      return new ArchiveWriter(archive, position.get());
+    List<ArchiveFrame> frames = archive.syncLastFrames();
+    if (frames.isEmpty()) {
+      return startArchive(archive, LogIndex.ZERO, backup, logEnd);
     }
-    return startArchive(archive, LogIndex.ZERO, backup, logEnd);
+    ArchiveWriter writer = new ArchiveWriter(archive, frames.getLast().getLastPosition());
+    frames.forEach(writer.clock::recordFrame);
+    return writer;
   }
 
   /**
@@ -95,11 +94,16 @@ final class ArchiveWriter {
         : ownership.assignments().stream().map(SlotAssignment::recipient).filter(Objects::nonNull);
   }
 
+  /** Returns whether the last reply has shown that the group's clock was set back. */
+  boolean isClockSetBack() {
+    return isClockSetBack;
+  }
+
   ArchiveRequest createNextRequest() {
     return new ArchiveRequest(archive.historyId(), position);
   }
 
-  /** Appends the reply to {@link #createNextRequest}. Returns its size in bytes. */
+  /** Appends the reply to {@link #createNextRequest}, and syncs it. Returns its size in bytes. */
   int appendReply(ArchiveReply reply) throws IOException {
     Path file = segment != null ? segment : createSegment();
     for (LogEntry entry : reply.entries()) {
@@ -111,18 +115,22 @@ final class ArchiveWriter {
     }
     ArchiveFrame frame =
         new ArchiveFrame(archive.historyId(), position, reply.entries(), reply.coveredMillis());
+    isClockSetBack = clock.recordFrame(frame);
+    if (isClockSetBack) {
+      // Later times may be ambiguous in a replay that starts before this frame.
+      LogIndex lastIndex = frame.getLastPosition().index();
+      createFile(archive, archive.getFile(lastIndex, GroupArchive.START_SUFFIX));
+      startIndex = lastIndex;
+      file = segmentBytes > 0 ? createSegment() : file;
+    }
     byte[] bytes = frame.encode();
     segmentBytes += bytes.length;
     segment = segmentBytes < SEGMENT_BYTES ? file : null;
     try (FileOutputStream output = new FileOutputStream(file.toFile(), true)) {
       output.write(bytes);
-      if (segment == null || System.nanoTime() - syncNanos > SYNC_INTERVAL.toNanos()) {
-        syncNanos = System.nanoTime();
-        output.getChannel().force(false);
-      }
+      output.getChannel().force(false);
     }
     position = frame.getLastPosition();
-    coveredMillis = Math.max(coveredMillis, reply.coveredMillis());
     return bytes.length;
   }
 
@@ -154,7 +162,7 @@ final class ArchiveWriter {
     Path temporaryFile = archive.getDirectory().resolve("ownership.partial");
     Files.write(
         temporaryFile,
-        new ArchiveFrame(archive.historyId(), position, List.of(entry), coveredMillis).encode(),
+        new ArchiveFrame(archive.historyId(), position, List.of(entry), clock.getMillis()).encode(),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);

@@ -1,8 +1,13 @@
 package io.rejoindb.cli.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.SlotOwnership;
@@ -14,10 +19,12 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.image.ImageFile;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +43,15 @@ public record BackupManifest(
   static final int FORMAT = 1;
   static final String FILE_NAME = "manifest.json";
 
+  /** The property with the CRC-32C of all others, as compact JSON. Earlier releases wrote none. */
+  private static final String CHECKSUM_PROPERTY = "checksum";
+
   /**
    * One group's checkpoint.
    *
    * @param position the last entry that it holds, which is committed
-   * @param timeMillis when it was taken, and at least its logged clock. That alone may predate
-   *     writes that a forced recovery has lost.
+   * @param timeMillis when it was taken, and at least its logged clock unless that is ahead of the
+   *     agreed time. That alone may predate writes that a forced recovery has lost.
    * @param ownership null in a backup of release 0.1.0
    * @param transferredBytes what was not already in the previous backup
    */
@@ -58,6 +68,11 @@ public record BackupManifest(
       requireNonNull(historyId, "history_id is missing");
       requireNonNull(position, "position is missing");
       files = List.copyOf(files);
+    }
+
+    GroupBackup withTime(long newTimeMillis) {
+      return new GroupBackup(
+          group, source, historyId, position, newTimeMillis, ownership, transferredBytes, files);
     }
 
     boolean includesEntry(HistoryId history, LogIndex index) {
@@ -89,6 +104,29 @@ public record BackupManifest(
       throw new IllegalArgumentException(
           "groups must list each of the " + layout.groupCount() + " groups in order");
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code text} is damaged. */
+  static BackupManifest parseText(String text) {
+    JsonObject properties = Json.parse(text, JsonObject.class);
+    JsonElement checksum = properties.remove(CHECKSUM_PROPERTY);
+    BackupManifest manifest = Json.parse(text, BackupManifest.class);
+    if (checksum != null && !checksum.equals(computeChecksum(properties))) {
+      throw new IllegalArgumentException("its content does not match its checksum");
+    }
+    return manifest;
+  }
+
+  String formatText() {
+    JsonObject properties = Json.parse(Json.format(this), JsonObject.class);
+    properties.add(CHECKSUM_PROPERTY, computeChecksum(properties));
+    return Json.formatIndented(properties) + "\n";
+  }
+
+  private static JsonPrimitive computeChecksum(JsonObject properties) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(Json.format(properties).getBytes(UTF_8));
+    return new JsonPrimitive(HexFormat.of().toHexDigits((int) checksum.getValue()));
   }
 
   Optional<GroupBackup> findGroup(GroupId group) {

@@ -1,7 +1,7 @@
 package io.rejoindb.cli.backup;
 
 import io.rejoindb.admin.AdminException;
-import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -20,7 +20,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of numbered backups. A file that did not change between two of them is one
@@ -82,13 +84,36 @@ final class BackupRepository implements AutoCloseable {
   BackupManifest readManifest(String backupName) throws IOException {
     String path = Disk.join(backupName, BackupManifest.FILE_NAME);
     try {
-      return Json.parse(
-          new String(disk.readAllBytes(path), StandardCharsets.UTF_8), BackupManifest.class);
+      return BackupManifest.parseText(new String(disk.readAllBytes(path), StandardCharsets.UTF_8));
     } catch (NoSuchFileException missing) {
       throw new AdminException(directory.resolve(path) + " does not exist", missing);
     } catch (IllegalArgumentException damaged) {
       throw new AdminException(
           directory.resolve(path) + " is damaged: " + damaged.getMessage(), damaged);
+    }
+  }
+
+  /**
+   * Returns null if the manifest is missing or damaged, and passes the cause to {@code onDamage}.
+   */
+  @Nullable BackupManifest tryReadManifest(String backupName, Consumer<String> onDamage)
+      throws IOException {
+    try {
+      return readManifest(backupName);
+    } catch (AdminException damaged) {
+      onDamage.accept(String.valueOf(damaged.getMessage()));
+      return null;
+    }
+  }
+
+  /** Throws {@link AdminException} if the latest intact manifest is that of another cluster. */
+  void checkCluster(ClusterId expectedId) throws IOException {
+    for (String name : listNames().reversed()) {
+      BackupManifest manifest = tryReadManifest(name, _ -> {});
+      if (manifest != null) {
+        manifest.checkCluster(name, expectedId);
+        return;
+      }
     }
   }
 
@@ -102,7 +127,7 @@ final class BackupRepository implements AutoCloseable {
     Path manifestFile = disk.resolve(Disk.join(PARTIAL_NAME, BackupManifest.FILE_NAME));
     Files.writeString(
         manifestFile,
-        Json.formatIndented(manifest) + "\n",
+        manifest.formatText(),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);

@@ -2,13 +2,10 @@ package io.rejoindb.cli.backup;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
-import io.rejoindb.admin.status.MemberState;
-import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.disk.PrivateFiles;
 import java.io.IOException;
@@ -23,7 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies every group's committed entries into the directory of its backups, with a thread for each
@@ -47,7 +44,7 @@ public final class ClusterArchiver {
   private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
   private final Map<GroupId, Task> tasks = new HashMap<>();
   private volatile AdminClient admin;
-  private volatile Map<GroupId, GroupBackup> latestBackups = Map.of();
+  private volatile @Nullable BackupManifest latestManifest;
 
   private ClusterArchiver(
       Supplier<AdminClient> adminOpener, Path backups, ClusterBackup.Options options) {
@@ -94,7 +91,7 @@ public final class ClusterArchiver {
               "cannot archive group %s in %s: %s".formatted(group, backups, cause), cause);
         }
         haveAllStarted &= task.archiver.hasStarted();
-        needsBackup |= !task.archiver.continuesBackup(latestBackups.get(group));
+        needsBackup |= !task.archiver.continuesBackup(findLatestBackup(group));
       }
       try {
         if (needsBackup && haveAllStarted) {
@@ -142,29 +139,41 @@ public final class ClusterArchiver {
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       String name = repository.findLatestName().orElse("");
       if (name.isEmpty()) {
-        latestBackups = Map.of();
+        latestManifest = null;
       } else if (!name.equals(knownName)) {
-        BackupManifest manifest = repository.readManifest(name);
-        manifest.checkCluster(name, admin.getConfig().getClusterId());
-        latestBackups =
-            manifest.groups().stream()
-                .filter(backup -> backup.ownership() != null)
-                .collect(Collectors.toMap(GroupBackup::group, backup -> backup));
+        repository.checkCluster(admin.getConfig().getClusterId());
+        latestManifest =
+            repository.tryReadManifest(
+                name, damage -> options.progress().accept("Taking a backup, because " + damage));
       }
       return name;
     }
   }
 
+  /**
+   * Returns null if no archive can continue the latest backup. That includes a backup with a group
+   * that was removed since, whose release of its slots may never have been archived.
+   */
+  private @Nullable GroupBackup findLatestBackup(GroupId group) {
+    BackupManifest manifest = latestManifest;
+    ClusterLayout layout = admin.getConfig().getLayout();
+    if (manifest == null
+        || manifest.groups().stream().map(GroupBackup::group).anyMatch(layout::isRemoved)) {
+      return null;
+    }
+    return manifest.findGroup(group).filter(backup -> backup.ownership() != null).orElse(null);
+  }
+
   private void archiveGroup(GroupId group, GroupArchiver archiver)
       throws IOException, InterruptedException {
-    try (LogClient log = new LogClient(peers, () -> findLeader(group))) {
+    try (LogClient log = new LogClient(peers, () -> LogClient.findLeader(admin, group))) {
       boolean isBusy = false;
       while (!admin.getConfig().getLayout().isRemoved(group)) {
         if (isBusy) {
           busyPermits.acquire();
         }
         Duration delay =
-            archiver.archiveReply(log, admin.getConfig().getLayout(), latestBackups.get(group));
+            archiver.archiveReply(log, admin.getConfig().getLayout(), findLatestBackup(group));
         if (isBusy) {
           busyPermits.release();
         }
@@ -172,15 +181,5 @@ public final class ClusterArchiver {
         Thread.sleep(delay);
       }
     }
-  }
-
-  private Map<MemberName, Address> findLeader(GroupId group) {
-    Map<MemberName, Address> leaders = new HashMap<>();
-    for (MemberStatus member : admin.getGroupStatus(group).members()) {
-      if (member.state() == MemberState.LEADER && member.address() != null) {
-        leaders.put(member.name(), member.address());
-      }
-    }
-    return leaders;
   }
 }

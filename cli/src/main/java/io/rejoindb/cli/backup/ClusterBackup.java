@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
-import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
@@ -17,8 +15,11 @@ import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.PrivateFiles;
 import io.rejoindb.storage.image.ImageSource;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,8 @@ public final class ClusterBackup {
   public record Options(
       int parallelism, long bytesPerSecond, Duration groupTimeout, Consumer<String> progress) {}
 
+  private static final int MAX_TIME_REQUEST_COUNT = 10;
+
   private final AdminClient admin;
   private final BackupRepository repository;
   private final PeerClient images;
@@ -76,7 +80,11 @@ public final class ClusterBackup {
     this.options = options;
     this.previousName = repository.findLatestName().orElse("");
     this.previous =
-        previousName.isEmpty() ? null : readPreviousManifest(repository, previousName, options);
+        previousName.isEmpty()
+            ? null
+            : repository.tryReadManifest(
+                previousName,
+                damage -> options.progress().accept("Copying everything, because " + damage));
   }
 
   /** Adds a backup to {@code directory}, resuming one that was interrupted. */
@@ -90,32 +98,15 @@ public final class ClusterBackup {
     }
   }
 
-  public static boolean hasBackup(Path directory) throws IOException {
-    try (BackupRepository repository = BackupRepository.openForReading(directory)) {
-      return repository.findLatestName().isPresent();
-    }
-  }
-
-  private static @Nullable BackupManifest readPreviousManifest(
-      BackupRepository repository, String name, Options options) throws IOException {
-    try {
-      return repository.readManifest(name);
-    } catch (AdminException damaged) {
-      options.progress().accept("Copying everything, because " + damaged.getMessage());
-      return null;
-    }
-  }
-
   private Result copyAllGroups() throws IOException {
     ClusterConfig config = admin.getConfig();
-    if (previous != null) {
-      previous.checkCluster(previousName, config.getClusterId());
-    }
+    repository.checkCluster(config.getClusterId());
     Instant startedAt = Instant.now();
     repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
     Map<GroupId, GroupBackup> copies = new TreeMap<>();
     Collection<GroupId> pendingGroups = config.getLayout().getGroups();
-    for (Poller poller = null; ; ) {
+    RetryDeadline deadline = new RetryDeadline(options.groupTimeout(), options.progress());
+    for (SlotSet earlierMovedSlots = SlotSet.EMPTY; ; ) {
       Parallel.map(pendingGroups, options.parallelism(), this::backUpGroup)
           .forEach(copy -> copies.put(copy.group(), copy));
       BackupManifest manifest =
@@ -131,8 +122,11 @@ public final class ClusterBackup {
         return new Result(repository.commitPartial(manifest), manifest);
       }
       pendingGroups = findInvolvedGroups(manifest, movedSlots);
-      poller = poller != null ? poller : new Poller(options.groupTimeout(), options.progress());
-      poller.waitFor("exactly one owner of slots " + movedSlots);
+      if (!movedSlots.containsAll(earlierMovedSlots)) {
+        deadline.recordProgress();
+      }
+      earlierMovedSlots = movedSlots;
+      deadline.waitForRetry("exactly one owner of slots " + movedSlots);
     }
   }
 
@@ -168,46 +162,82 @@ public final class ClusterBackup {
             admin.getConfig().getLayout().getInitialSlots(group),
             previousName,
             previous == null ? null : previous.findGroup(group).orElse(null));
-    Poller poller = new Poller(options.groupTimeout(), options.progress());
-    LogIndex requiredIndex = waitForCommitIndex(group, poller);
+    RetryDeadline deadline = new RetryDeadline(options.groupTimeout(), options.progress());
+    LogIndex requiredIndex = waitForCommitIndex(group, deadline);
     for (int attempt = 0; ; attempt++) {
       try {
         // A follower that is a heartbeat behind gets a few attempts before the next one is tried.
         MemberStatus source =
             selectSource(admin.getGroupStatus(group), copy.previous(), attempt / 3);
-        GroupBackup backup = copyFrom(source, copy, requiredIndex);
+        GroupBackup backup = correctTime(copyFrom(source, copy, requiredIndex, deadline));
         options
             .progress()
             .accept(
                 "Group %s: position %s from %s".formatted(group, backup.position(), source.name()));
         return backup;
       } catch (ImageUnavailableException | CorruptDataException failure) {
-        poller.waitFor("group " + group + ": " + failure.getMessage());
+        deadline.waitForRetry("group " + group + ": " + failure.getMessage());
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
     }
   }
 
-  private LogIndex waitForCommitIndex(GroupId group, Poller poller) {
+  private LogIndex waitForCommitIndex(GroupId group, RetryDeadline deadline) {
     while (true) {
       Optional<LogIndex> commitIndex = admin.observeGroup(group).findConfirmedCommitIndex();
       if (commitIndex.isPresent()) {
         return commitIndex.get();
       }
-      poller.waitFor("group " + group + " to answer with a leader and a majority of its voters");
+      deadline.waitForRetry(
+          "group " + group + " to answer with a leader and a majority of its voters");
     }
   }
 
-  private GroupBackup copyFrom(MemberStatus source, GroupCopy copy, LogIndex requiredIndex)
+  private GroupBackup copyFrom(
+      MemberStatus source, GroupCopy copy, LogIndex requiredIndex, RetryDeadline deadline)
       throws IOException {
     try (ImageSource image = images.openImage(source.name(), requireNonNull(source.address()))) {
       if (requiredIndex.isAfter(image.getManifest().log().lastIndex())) {
         throw new ImageUnavailableException(
             source.name() + " has not applied index " + requiredIndex + " yet");
       }
-      return copy.copyImage(image, source.name(), new RateLimiter(options.bytesPerSecond()));
+      RateLimiter limiter = new RateLimiter(options.bytesPerSecond());
+      return copy.copyImage(
+          image,
+          source.name(),
+          byteCount -> {
+            deadline.recordProgress();
+            limiter.waitForUnits(byteCount);
+          });
     }
+  }
+
+  /**
+   * Limits the time of {@code backup} to the group's agreed time. After a correction of the clocks,
+   * the logged clock stays ahead until the next write.
+   */
+  private GroupBackup correctTime(GroupBackup backup) {
+    long nowMillis = System.currentTimeMillis();
+    if (backup.timeMillis() <= nowMillis + AgreedTime.TOLERANCE_MILLIS) {
+      return backup;
+    }
+    try (LogClient log = new LogClient(images, () -> LogClient.findLeader(admin, backup.group()))) {
+      ArchiveRequest request = new ArchiveRequest(backup.historyId(), backup.position());
+      for (int attempt = 0; attempt < MAX_TIME_REQUEST_COUNT; attempt++) {
+        ArchiveReply reply = log.fetchReply(request);
+        if (reply != null && reply.coveredMillis() > 0) {
+          return backup.withTime(Math.clamp(reply.coveredMillis(), nowMillis, backup.timeMillis()));
+        }
+        LockSupport.parkNanos(GroupArchiver.MAX_POLL_DELAY.toNanos());
+      }
+    }
+    options
+        .progress()
+        .accept(
+            "Group %s: its logged clock is ahead, so --time uses this backup only from %s"
+                .formatted(backup.group(), Instant.ofEpochMilli(backup.timeMillis())));
+    return backup;
   }
 
   /** Prefers the previous source, since replicas do not share files, and takes the leader last. */

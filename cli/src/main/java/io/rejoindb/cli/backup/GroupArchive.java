@@ -9,11 +9,11 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * The archived log of one history of a group. A segment {@code INDEX-N.log} has the frames that
  * follow that index. {@code INDEX.ownership} repeats an entry that changes the group's slots, so
  * that a restore finds each slot's owner without reading every group's segments. An empty {@code
- * INDEX.start} marks where it began without a backup to continue.
+ * INDEX.start} marks where it began without a backup to continue, or where the group's clock was
+ * set back.
  */
 record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
   static final String DIRECTORY_NAME = "archive";
@@ -53,15 +53,21 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
             String.format(Locale.ROOT, "%0" + INDEX_DIGIT_COUNT + "d%s", index.value(), suffix));
   }
 
-  /** Returns the end of the last valid frame. */
-  Optional<LogPosition> findLastPosition() throws IOException {
+  /**
+   * Returns the valid frames of the last segment that has any, once they are durable. An archiver
+   * that was killed may not have synced them.
+   */
+  List<ArchiveFrame> syncLastFrames() throws IOException {
     for (Path file : listFiles(SEGMENT_SUFFIX).reversed()) {
       List<ArchiveFrame> frames = readSegment(file).frames();
       if (!frames.isEmpty()) {
-        return Optional.of(frames.getLast().getLastPosition());
+        try (FileChannel channel = FileChannel.open(file)) {
+          channel.force(false);
+        }
+        return frames;
       }
     }
-    return Optional.empty();
+    return List.of();
   }
 
   /**
@@ -81,11 +87,16 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
         : LoggedState.findOwnership(frames.getFirst().entries().getFirst());
   }
 
-  /** Throws unless the archive extends to {@code timeMillis}. It may still have gaps. */
-  void checkReaches(long timeMillis) throws IOException {
+  /**
+   * Throws unless the archive extends from a backup at {@code backupIndex} to {@code timeMillis}.
+   * It may still have gaps.
+   */
+  void checkReaches(LogIndex backupIndex, long timeMillis) throws IOException {
+    // After the clock was set back, the last segment need not have the latest time.
+    boolean mayBeSetBack = findStartIndex().isAfter(backupIndex);
     long endMillis = 0;
-    for (Iterator<Path> files = listFiles(SEGMENT_SUFFIX).reversed().iterator();
-        endMillis == 0 && files.hasNext(); ) {
+    for (Iterator<Path> files = listSegmentsFrom(backupIndex).reversed().iterator();
+        (endMillis == 0 || (mayBeSetBack && endMillis < timeMillis)) && files.hasNext(); ) {
       for (ArchiveFrame frame : readSegment(files.next()).frames()) {
         endMillis = Math.max(endMillis, frame.coveredMillis() - 1);
         for (LogEntry entry : frame.entries()) {
@@ -130,51 +141,73 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
 
   /**
    * Applies the entries that follow the state of {@code store}, up to the first one after {@code
-   * timeMillis}.
+   * timeMillis}. It reads on, to detect a correction of the clock that has passed that time.
    *
-   * @return null, or the reason why the archive ends earlier
+   * @param laterIndex an index that is known to be from after {@code timeMillis}, or null to read
+   *     to the end
+   * @return null, or the reason why the archive does not determine the state at that time
    */
-  @Nullable AdminException replayEntries(StateStore store, long timeMillis) throws IOException {
+  @Nullable AdminException replayEntries(
+      StateStore store, long timeMillis, @Nullable LogIndex laterIndex) throws IOException {
     LogIndex index = store.getAppliedState().position().index();
-    List<Path> files = listFiles(SEGMENT_SUFFIX);
+    ReplayBoundary boundary = new ReplayBoundary(timeMillis);
     String damage = null;
-    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-      if (fileIndex + 1 < files.size() && index.isAfter(parseIndex(files.get(fileIndex + 1)))) {
-        continue;
-      }
-      Segment segment = readSegment(files.get(fileIndex));
+    for (Path file : listSegmentsFrom(index)) {
+      Segment segment = readSegment(file);
       for (ArchiveFrame frame : segment.frames()) {
-        if (frame.after().index().isAfter(index)) {
-          return describeGap(
-              timeMillis,
-              requireNonNullElse(
-                  damage,
-                  "the entries between index %s and %s are missing"
-                      .formatted(index, files.get(fileIndex))));
+        if (index.isAfter(frame.getLastPosition().index())) {
+          continue;
         }
-        List<LogEntry> newEntries =
-            frame.entries().stream().skip(index.value() - frame.after().index().value()).toList();
-        if (!newEntries.isEmpty()
-            && !frame.getPosition(index).equals(store.getAppliedState().position())) {
-          return describeGap(
-              timeMillis, files.get(fileIndex) + " continues another entry at index " + index);
-        }
-        List<LogEntry> entries =
-            newEntries.stream()
-                .takeWhile(entry -> LoggedState.readClockMillis(entry) <= timeMillis)
-                .toList();
-        if (!entries.isEmpty()) {
-          store.apply(entries);
-          index = entries.getLast().index();
-        }
-        if (entries.size() < newEntries.size() || frame.coveredMillis() > timeMillis) {
+        if (boundary.isReached() && laterIndex != null && index.isAfter(laterIndex)) {
           return null;
         }
+        if (frame.after().index().isAfter(index)) {
+          if (!boundary.isReached()) {
+            return describeGap(
+                timeMillis,
+                requireNonNullElse(
+                    damage,
+                    "the entries between index %s and %s are missing".formatted(index, file)));
+          }
+          boundary.recordMissingEntries();
+          index = frame.after().index();
+        }
+        List<LogEntry> entries =
+            boundary.selectEntries(
+                frame.entries().stream()
+                    .skip(index.value() - frame.after().index().value())
+                    .toList(),
+                frame.coveredMillis());
+        String ambiguity = boundary.findAmbiguity();
+        if (ambiguity != null) {
+          return describeGap(timeMillis, ambiguity + " (" + file + ")");
+        }
+        if (!entries.isEmpty()) {
+          if (!frame.getPosition(index).equals(store.getAppliedState().position())) {
+            return describeGap(timeMillis, file + " continues another entry at index " + index);
+          }
+          store.apply(entries);
+        }
+        index = frame.getLastPosition().index();
       }
       damage = segment.damage();
     }
-    return describeGap(
-        timeMillis, requireNonNullElse(damage, getDirectory() + " ends at index " + index));
+    return boundary.isReached()
+        ? null
+        : describeGap(
+            timeMillis, requireNonNullElse(damage, getDirectory() + " ends at index " + index));
+  }
+
+  /** Omits the segments that precede one with a valid frame from before {@code index}. */
+  private List<Path> listSegmentsFrom(LogIndex index) throws IOException {
+    List<Path> files = listFiles(SEGMENT_SUFFIX);
+    for (int first = files.size() - 1; first > 0; first--) {
+      Path file = files.get(first);
+      if (index.isAfter(parseIndex(file)) && !readSegment(file).frames().isEmpty()) {
+        return files.subList(first, files.size());
+      }
+    }
+    return files;
   }
 
   private AdminException describeGap(long timeMillis, String cause) {

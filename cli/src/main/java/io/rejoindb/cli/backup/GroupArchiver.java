@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,17 @@ final class GroupArchiver {
    */
   private static final long POLL_BYTES = 1 << 20;
 
+  private static final Duration AGREED_TIME_POLL_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
 
   private final Path backups;
   private final GroupId group;
   private final Consumer<String> progress;
   private volatile @Nullable ArchiveWriter writer;
+
+  /** The latest backup when the group's clock was last set back. Its time may be wrong. */
+  private volatile @Nullable GroupBackup outdatedBackup;
+
   private String reportedState = "";
   private long caughtUpNanos = System.nanoTime();
   private long bytesSinceCaughtUp;
@@ -51,7 +58,9 @@ final class GroupArchiver {
   /** Thread-safe. */
   boolean continuesBackup(@Nullable GroupBackup backup) {
     ArchiveWriter current = writer;
-    return current != null && current.continuesBackup(backup);
+    return current != null
+        && current.continuesBackup(backup)
+        && !Objects.equals(backup, outdatedBackup);
   }
 
   /** Archives one reply, and returns the delay before the next request, which may be negative. */
@@ -68,20 +77,29 @@ final class GroupArchiver {
     if (reply.logEnd() != null) {
       return replaceWriter(request, reply.logEnd(), latestBackup);
     }
-    bytesSinceCaughtUp += requireNonNull(current).appendReply(reply);
-    if (reply.coveredMillis() == 0) {
+    long coveredMillis = resolveClockDisagreement(reply.coveredMillis(), requestNanos);
+    bytesSinceCaughtUp +=
+        requireNonNull(current)
+            .appendReply(new ArchiveReply(null, reply.entries(), coveredMillis, null));
+    if (current.isClockSetBack()) {
+      outdatedBackup = latestBackup;
+      reportState("GAP: its clock was set back");
+    }
+    if (coveredMillis == 0) {
       if (System.nanoTime() - caughtUpNanos > MAX_CURRENT_LAG.toNanos()) {
         reportState("behind");
       }
-      return Duration.ZERO;
+      return reply.entries().isEmpty() ? AGREED_TIME_POLL_DELAY : Duration.ZERO;
     }
     reportState(
-        current
-            .listRecipients()
-            .filter(recipient -> recipient.value() >= layout.getGroupIdLimit())
-            .map("its slots have moved to group %s, which group-changes lacks"::formatted)
-            .findFirst()
-            .orElse(continuesBackup(latestBackup) ? "current" : "waiting for a backup"));
+        coveredMillis < 0
+            ? "GAP: its members' clocks disagree"
+            : current
+                .listRecipients()
+                .filter(recipient -> recipient.value() >= layout.getGroupIdLimit())
+                .map("its slots have moved to group %s, which group-changes lacks"::formatted)
+                .findFirst()
+                .orElse(continuesBackup(latestBackup) ? "current" : "waiting for a backup"));
     long nowNanos = System.nanoTime();
     // The time that a request takes counts toward the next interval.
     Duration delay =
@@ -92,6 +110,19 @@ final class GroupArchiver {
     caughtUpNanos = nowNanos;
     bytesSinceCaughtUp = 0;
     return delay.compareTo(MAX_POLL_DELAY) < 0 ? delay : MAX_POLL_DELAY;
+  }
+
+  /**
+   * Accepts the time of a group whose clocks disagree if this machine's clock confirms it.
+   * Otherwise a member that is down and a clock that is ahead would make every time ambiguous.
+   */
+  private static long resolveClockDisagreement(long coveredMillis, long requestNanos) {
+    long requestMillis =
+        System.currentTimeMillis() - Duration.ofNanos(System.nanoTime() - requestNanos).toMillis();
+    long reachedMillis = Math.abs(coveredMillis);
+    return Math.abs(reachedMillis - requestMillis) <= AgreedTime.TOLERANCE_MILLIS
+        ? reachedMillis
+        : coveredMillis;
   }
 
   private Duration replaceWriter(

@@ -22,9 +22,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,12 @@ record GroupCopy(
     List<SlotRange> initialSlots,
     String previousName,
     @Nullable GroupBackup previous) {
-  /** Copies and verifies {@code image}, linking the files that the previous backup has. */
-  GroupBackup copyImage(ImageSource image, MemberName source, RateLimiter limiter)
+  /**
+   * Copies and verifies {@code image}, linking the files that the previous backup has.
+   *
+   * @param onTransfer receives the byte count of each chunk
+   */
+  GroupBackup copyImage(ImageSource image, MemberName source, LongConsumer onTransfer)
       throws IOException {
     long startMillis = System.currentTimeMillis();
     LocalDisk disk = repository.getDisk();
@@ -48,16 +51,12 @@ record GroupCopy(
     deleteLinkedFiles(directory);
     CheckpointCopier copier =
         new CheckpointCopier(image, disk, directory, StorageOptions.DEFAULT.imageChunkBytes());
-    Map<String, String> linkedHashes = new HashMap<>();
     for (ImageFile file : image.getManifest().files()) {
-      BackupFile linked = linkIfUnchanged(copier, directory, file);
-      if (linked != null) {
-        linkedHashes.put(file.name(), linked.sha256());
-      }
+      linkIfUnchanged(copier, directory, file);
       while (!copier.isComplete() && copier.getCurrentFile().equals(file)) {
         long earlierBytes = copier.getTransferredBytes();
         copier.copyNextChunk();
-        limiter.waitForUnits(copier.getTransferredBytes() - earlierBytes);
+        onTransfer.accept(copier.getTransferredBytes() - earlierBytes);
       }
     }
     LogPosition position = verifyCopy(image, directory);
@@ -67,11 +66,8 @@ record GroupCopy(
     }
     List<BackupFile> files = new ArrayList<>();
     for (ImageFile file : ImageFile.listFiles(disk, directory)) {
-      String linkedHash = linkedHashes.get(file.name());
-      String sha256 =
-          linkedHash != null
-              ? linkedHash
-              : repository.computeSha256(Disk.join(directory, file.name()));
+      // A linked file is hashed too, because the previous manifest may be damaged.
+      String sha256 = repository.computeSha256(Disk.join(directory, file.name()));
       files.add(new BackupFile(file.name(), file.sizeBytes(), sha256));
     }
     return new GroupBackup(
@@ -106,8 +102,8 @@ record GroupCopy(
     }
   }
 
-  private @Nullable BackupFile linkIfUnchanged(
-      CheckpointCopier copier, String directory, ImageFile file) throws IOException {
+  private void linkIfUnchanged(CheckpointCopier copier, String directory, ImageFile file)
+      throws IOException {
     LocalDisk disk = repository.getDisk();
     BackupFile saved = previous == null ? null : previous.findFile(file).orElse(null);
     String savedPath =
@@ -117,12 +113,11 @@ record GroupCopy(
         || disk.resolve(savedPath).toFile().length() != file.sizeBytes()
         || file.sizeBytes() == 0
         || !copier.isCurrentFileAt(savedPath)) {
-      return null;
+      return;
     }
     Path link = disk.resolve(Disk.join(directory, file.name()));
     Files.deleteIfExists(link);
     Files.createLink(link, disk.resolve(savedPath));
     copier.skipCurrentFile();
-    return saved;
   }
 }

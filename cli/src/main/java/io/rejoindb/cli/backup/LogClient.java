@@ -1,6 +1,10 @@
 package io.rejoindb.cli.backup;
 
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.status.MemberState;
+import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
 import io.rejoindb.server.transport.Purpose;
@@ -8,6 +12,7 @@ import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.server.volume.FrameConnection;
 import io.rejoindb.storage.image.ImageUnavailableException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,16 @@ final class LogClient implements AutoCloseable {
   LogClient(PeerClient peers, Supplier<Map<MemberName, Address>> members) {
     this.peers = peers;
     this.members = members;
+  }
+
+  static Map<MemberName, Address> findLeader(AdminClient admin, GroupId group) {
+    Map<MemberName, Address> leaders = new HashMap<>();
+    for (MemberStatus member : admin.getGroupStatus(group).members()) {
+      if (member.state() == MemberState.LEADER && member.address() != null) {
+        leaders.put(member.name(), member.address());
+      }
+    }
+    return leaders;
   }
 
   /**

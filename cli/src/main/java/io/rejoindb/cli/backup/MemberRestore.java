@@ -19,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +33,20 @@ public final class MemberRestore {
   public static final String FILE_NAME = "restore.json";
   private static final int FORMAT = 1;
 
-  /** {@code backupStartedAt} tells the backup from any other of its name. */
+  /**
+   * The point to restore.
+   *
+   * @param backupStartedAt tells the backup from any other of its name
+   * @param ownershipRevisions that of each group at the point, by its id; null in the file of an
+   *     earlier release
+   */
   private record Plan(
       int format,
       ClusterId clusterId,
       String backupName,
       Instant backupStartedAt,
-      @Nullable Instant time) {
+      @Nullable Instant time,
+      @Nullable Map<Integer, Long> ownershipRevisions) {
     Plan {
       if (format != FORMAT) {
         throw new IllegalArgumentException(
@@ -50,13 +59,18 @@ public final class MemberRestore {
   private MemberRestore() {}
 
   static void writePlan(RestorePoint point, ClusterConfig config) throws IOException {
+    Map<Integer, Long> ownershipRevisions = new TreeMap<>();
+    for (GroupId group : config.getLayout().getGroups()) {
+      ownershipRevisions.put(group.value(), point.readOwnership(group).revision());
+    }
     Plan plan =
         new Plan(
             FORMAT,
             config.getClusterId(),
             point.backupName(),
             point.manifest().startedAt(),
-            point.time());
+            point.time(),
+            ownershipRevisions);
     TextFiles.createFile(
         config.getFile().resolveSibling(FILE_NAME),
         Json.formatIndented(plan) + "\n",
@@ -79,7 +93,7 @@ public final class MemberRestore {
             .orElseThrow(() ->
                 new ConfigException(
                     "--name " + name + " is no data member; a witness starts on an empty volume"));
-    RestorePoint point = readPlan(config, backups);
+    RestorePoint point = readPlan(config, backups, group);
     try (Stream<Path> files = Files.list(Files.createDirectories(volume))) {
       if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
         throw new AdminException(volume + " is not empty; restore never overwrites");
@@ -91,7 +105,8 @@ public final class MemberRestore {
     return point;
   }
 
-  private static RestorePoint readPlan(ClusterConfig config, Path backups) throws IOException {
+  private static RestorePoint readPlan(ClusterConfig config, Path backups, GroupId group)
+      throws IOException {
     Path file = config.getFile().resolveSibling(FILE_NAME);
     Plan plan;
     try {
@@ -111,7 +126,35 @@ public final class MemberRestore {
           "%s names the backup of %s, not that of %s"
               .formatted(file, plan.backupStartedAt(), point.manifest().startedAt()));
     }
+    if (plan.time() != null) {
+      checkOwnership(plan, point, group);
+    }
     return point;
+  }
+
+  /**
+   * The archive of a group without slots may end early, so a copy that ends before the group
+   * acquired slots is detected only by the ownership that the complete archive had.
+   */
+  private static void checkOwnership(Plan plan, RestorePoint point, GroupId group)
+      throws IOException {
+    Long expectedRevision =
+        plan.ownershipRevisions() == null ? null : plan.ownershipRevisions().get(group.value());
+    long revision = point.readOwnership(group).revision();
+    if (expectedRevision != null && expectedRevision == revision) {
+      return;
+    }
+    point.checkArchives(List.of(group));
+    if (expectedRevision != null) {
+      throw new AdminException(
+          "%s gives group %s ownership revision %d, but %s expects %d; copy the archive again"
+              .formatted(
+                  point.getArchive(group).getDirectory(),
+                  group,
+                  revision,
+                  FILE_NAME,
+                  expectedRevision));
+    }
   }
 
   /** For a group that has served, another copy of its first state is a rolled-back volume. */

@@ -1,14 +1,18 @@
 package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +36,8 @@ public record RestorePoint(
   private static final long MAX_ADJUSTMENT_MILLIS = 1000;
 
   /**
-   * Selects the latest backup from before {@code time}.
+   * Selects the latest backup from before {@code time}. With a time, it skips damaged manifests,
+   * because the replay from an earlier backup has the same result.
    *
    * @param backup one backup's directory, or the directory of all
    */
@@ -40,19 +45,26 @@ public record RestorePoint(
     Path source = backup.toRealPath();
     boolean isOneBackup = Files.exists(source.resolve(BackupManifest.FILE_NAME));
     Path backups = isOneBackup ? requireNonNull(source.getParent()) : source;
+    StringBuilder damages = new StringBuilder();
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       for (String name :
           isOneBackup
               ? List.of(source.getFileName().toString())
               : repository.listNames().reversed()) {
-        BackupManifest manifest = repository.readManifest(name);
-        if (time == null || manifest.isUsableAt(time)) {
+        BackupManifest manifest =
+            time == null
+                ? repository.readManifest(name)
+                : repository.tryReadManifest(name, damage -> damages.append("; ").append(damage));
+        if (manifest != null && (time == null || manifest.isUsableAt(time))) {
           return new RestorePoint(backups, name, manifest, time);
         }
       }
     }
     throw new AdminException(
-        backup + " holds no complete backup" + (time == null ? "" : " from before " + time));
+        backup
+            + " holds no complete backup"
+            + (time == null ? "" : " from before " + time)
+            + damages);
   }
 
   /**
@@ -61,6 +73,15 @@ public record RestorePoint(
    * milliseconds.
    */
   public RestorePoint alignToOwners(SlotSet slots) throws IOException {
+    return alignToOwners(slots, List.of());
+  }
+
+  /**
+   * As {@link #alignToOwners(SlotSet)}, for the records of {@code groups}, or of all if that is
+   * empty. The slots of other groups move the time too, so that separate restores of all groups add
+   * up, but do not cause a refusal.
+   */
+  public RestorePoint alignToOwners(SlotSet slots, List<GroupId> groups) throws IOException {
     if (time == null) {
       return this;
     }
@@ -80,19 +101,40 @@ public record RestorePoint(
       instant.getValue().forEach(event -> ownership.put(event.group(), event.ownership()));
       unclearSlots = SlotCoverage.compute(ownership).getInexactSlots().intersect(slots);
     }
-    checkArchives(findOwners(slots));
+    checkArchives(groups.isEmpty() ? findOwners(slots) : groups);
     if (unclearSlots.isEmpty()) {
       return this;
     }
     Instant alignedTime = Instant.ofEpochMilli(alignedMillis);
     if (time.toEpochMilli() - alignedMillis > MAX_ADJUSTMENT_MILLIS) {
+      SlotSet involvedSlots = groups.isEmpty() ? slots : findInvolvedSlots(ownership, groups);
+      if (!involvedSlots.containsAll(slots)) {
+        return alignToOwners(slots.intersect(involvedSlots), groups);
+      }
       throw new AdminException(
           "at %s, slots %s have no single owner: they were moving, or %s lacks an ownership file or a group; the latest earlier time at which they have one is %s"
               .formatted(
                   time, unclearSlots, backups.resolve(GroupArchive.DIRECTORY_NAME), alignedTime));
     }
     Path source = manifest.isUsableAt(alignedTime) ? backups.resolve(backupName) : backups;
-    return select(source, alignedTime).alignToOwners(slots);
+    return select(source, alignedTime).alignToOwners(slots, groups);
+  }
+
+  /** Returns the slots that {@code groups} own or are moving, and those released to them. */
+  private static SlotSet findInvolvedSlots(
+      Map<GroupId, SlotOwnership> ownershipByGroup, List<GroupId> groups) {
+    SlotSet slots = SlotSet.EMPTY;
+    for (Map.Entry<GroupId, SlotOwnership> entry : ownershipByGroup.entrySet()) {
+      SlotOwnership ownership = entry.getValue();
+      slots =
+          slots.union(
+              ownership.selectSlots(assignment ->
+                  groups.contains(requireNonNullElse(assignment.recipient(), entry.getKey()))));
+      if (groups.contains(entry.getKey())) {
+        slots = ownership.moves().stream().map(SlotMove::slots).reduce(slots, SlotSet::union);
+      }
+    }
+    return slots;
   }
 
   /** Returns the groups that own any of {@code slots} at this point. */
@@ -117,6 +159,36 @@ public record RestorePoint(
         .orElseThrow(() -> new ConfigException(backupName + " has no group " + group));
   }
 
+  /** Returns the ownership of {@code group} at this point, according to its ownership files. */
+  SlotOwnership readOwnership(GroupId group) throws IOException {
+    List<OwnershipEvent> events = readOwnershipEvents(group);
+    return events.isEmpty()
+        ? manifest.getOwnership(getBackup(group))
+        : events.getLast().ownership();
+  }
+
+  /**
+   * Returns an index of {@code group} that a later backup proves to be from after the time, by
+   * another clock than the group's, or null if there is none.
+   */
+  @Nullable LogIndex findLaterIndex(GroupId group) throws IOException {
+    HistoryId historyId = getBackup(group).historyId();
+    try (BackupRepository repository = BackupRepository.openForReading(backups)) {
+      for (String name : repository.listNames()) {
+        BackupManifest later =
+            name.compareTo(backupName) > 0 ? repository.tryReadManifest(name, _ -> {}) : null;
+        if (later != null && later.startedAt().isAfter(requireNonNull(time))) {
+          return later
+              .findGroup(group)
+              .filter(backup -> backup.historyId().equals(historyId))
+              .map(backup -> backup.position().index())
+              .orElse(null);
+        }
+      }
+    }
+    return null;
+  }
+
   /** Returns the changes of one group's ownership between the backup and the time, in order. */
   List<OwnershipEvent> readOwnershipEvents(GroupId group) throws IOException {
     if (time == null) {
@@ -136,9 +208,10 @@ public record RestorePoint(
     return events;
   }
 
-  private void checkArchives(List<GroupId> groups) throws IOException {
+  void checkArchives(List<GroupId> groups) throws IOException {
     for (GroupId group : groups) {
-      getArchive(group).checkReaches(requireNonNull(time).toEpochMilli());
+      getArchive(group)
+          .checkReaches(getBackup(group).position().index(), requireNonNull(time).toEpochMilli());
     }
   }
 }

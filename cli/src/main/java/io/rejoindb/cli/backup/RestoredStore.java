@@ -26,7 +26,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,15 +78,19 @@ public final class RestoredStore implements AutoCloseable {
     return ownedSlots;
   }
 
+  /** Throws if the archive ends early, after which the group may have acquired slots. */
+  public void checkComplete() {
+    if (gap != null) {
+      throw gap;
+    }
+  }
+
   /**
    * Calls {@link RecordScanner} for the owned ones of {@code slots}, and omits the records that had
    * expired.
    */
   public void scanRecords(SlotSet slots, byte[] prefix, Consumer<Change.Write> visitor) {
-    if (gap != null) {
-      // The group may have acquired slots since.
-      throw gap;
-    }
+    checkComplete();
     try (RowSnapshot snapshot = openSnapshot()) {
       RecordScanner.scanRecords(
           snapshot,
@@ -158,17 +161,17 @@ public final class RestoredStore implements AutoCloseable {
     store = (RocksStateStore) RocksStoreFactory.createOffline().open(disk, STORE_DIRECTORY);
     Instant time = point.time();
     GroupArchive archive = point.getArchive(group);
-    gap = time == null ? null : archive.replayEntries(store, time.toEpochMilli());
+    gap =
+        time == null
+            ? null
+            : archive.replayEntries(store, time.toEpochMilli(), point.findLaterIndex(group));
     try (RowSnapshot snapshot = openSnapshot()) {
       ownedSlots =
           OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
               .getOwnedSlots();
       timeMillis = time == null ? LoggedState.readClockMillis(snapshot) : time.toEpochMilli();
     }
-    List<OwnershipEvent> events = point.readOwnershipEvents(group);
-    SlotSet expectedSlots =
-        (events.isEmpty() ? point.manifest().getOwnership(backup) : events.getLast().ownership())
-            .getOwnedSlots();
+    SlotSet expectedSlots = point.readOwnership(group).getOwnedSlots();
     if (gap != null && !(ownedSlots.isEmpty() && expectedSlots.isEmpty())) {
       throw gap;
     }

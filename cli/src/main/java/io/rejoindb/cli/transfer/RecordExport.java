@@ -26,21 +26,29 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Writes each group's records, from one state of that group, to a file of JSON lines. */
 public record RecordExport(
     Path directory, RecordSelection selection, ClusterBackup.Options options) {
   private static final String SNAPSHOT_DIRECTORY = "snapshot";
   private static final String WORK_DIRECTORY = "work";
+  private static final Pattern GROUP_FILE_NAME = Pattern.compile("group-[0-9]+\\.jsonl");
 
-  /** Exports a live cluster through a temporary backup, and returns the names of the files. */
+  /**
+   * Exports a live cluster through a temporary backup, and returns the names of the files. Of an
+   * interrupted run, whose state is outdated, it reuses only what an incremental backup can.
+   */
   public Set<String> exportCluster(AdminClient admin) throws IOException {
     String source = "cluster " + admin.getConfig().getClusterId();
     try (LocalDisk _ = beginExport(source)) {
       Path snapshot = Files.createDirectories(directory.resolve(SNAPSHOT_DIRECTORY));
-      if (!ClusterBackup.hasBackup(snapshot)) {
-        var _ = ClusterBackup.createBackup(admin, snapshot, options);
-      }
+      Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
+      deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
+      String backupName = ClusterBackup.createBackup(admin, snapshot, options).name();
+      deleteMatches(snapshot, file -> !file.equals(backupName));
       return writeFiles(source, RestorePoint.select(snapshot, null));
     }
   }
@@ -68,6 +76,16 @@ public record RecordExport(
           directory + " is neither empty nor an unfinished export with the same options");
     }
     return LocalDisk.lock(directory);
+  }
+
+  private static void deleteMatches(Path parent, Predicate<String> nameFilter) throws IOException {
+    try (Stream<Path> children = Files.list(parent)) {
+      for (Path child : children.toList()) {
+        if (nameFilter.test(child.getFileName().toString())) {
+          Directories.deleteTree(child);
+        }
+      }
+    }
   }
 
   private Set<String> writeFiles(String source, RestorePoint point) throws IOException {

@@ -36,11 +36,22 @@ public record RecordRestore(
   public WriteCounts restoreRecords(RestorePoint requestedPoint) throws IOException {
     RestorePoint point = selection.alignPoint(requestedPoint);
     options.progress().accept("Restoring from " + point.describeState());
+    List<GroupId> groups = selection.listGroups(point);
+    if (groups.size() > 1) {
+      // No group is written unless all can be. The work directory may lack room to keep them open.
+      var _ = Parallel.map(groups, options.parallelism(), group -> checkGroup(point, group));
+    }
     return WriteCounts.sum(
-        Parallel.map(
-            selection.listGroups(point),
-            options.parallelism(),
-            group -> restoreGroup(point, group)));
+        Parallel.map(groups, options.parallelism(), group -> restoreGroup(point, group)));
+  }
+
+  private GroupId checkGroup(RestorePoint point, GroupId group) {
+    try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
+      store.checkComplete();
+      return group;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private WriteCounts restoreGroup(RestorePoint point, GroupId group) {

@@ -29,12 +29,11 @@ public record RecordSelection(List<GroupId> groups, String prefix) {
     return SlotSet.ofRange(slot, slot);
   }
 
-  /** A named group's own state needs no agreement with other groups. */
   RestorePoint alignPoint(RestorePoint point) throws IOException {
     for (GroupId group : groups) {
       var _ = point.getBackup(group);
     }
-    return groups.isEmpty() ? point.alignToOwners(getSlots()) : point;
+    return point.alignToOwners(getSlots(), groups);
   }
 
   List<GroupId> listGroups(RestorePoint point) throws IOException {

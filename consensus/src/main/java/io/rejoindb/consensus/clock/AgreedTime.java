@@ -9,8 +9,15 @@ package io.rejoindb.consensus.clock;
  *     measured from it
  */
 public record AgreedTime(long reachedMillis, long currentMillis) {
+  /** Bounds that are further apart mean that the clocks disagree. */
+  public static final long TOLERANCE_MILLIS = 1000;
+
   /** Returns the time of a group whose clocks all show {@code timeMillis}. */
   public static AgreedTime ofMillis(long timeMillis) {
     return new AgreedTime(timeMillis, timeMillis);
+  }
+
+  public boolean isExact() {
+    return currentMillis - reachedMillis <= TOLERANCE_MILLIS;
   }
 }

@@ -20,6 +20,12 @@ final class KeyspaceMetadata {
   long tokenGenerationAgeMillis;
   long tokenGenerationBytes;
 
+  /**
+   * The upper bound of the entry's time if the group's clocks disagreed, or 0. The row has it only
+   * then, and earlier builds ignore it.
+   */
+  long upperBoundMillis;
+
   // The versions above the first of these, up to the second, are not allocated. They are not
   // stored.
   private long lastReservedVersion = Long.MAX_VALUE;
@@ -56,18 +62,20 @@ final class KeyspaceMetadata {
       metadata.tokenGeneration = source.getLong();
       metadata.tokenGenerationAgeMillis = source.getLong();
       metadata.tokenGenerationBytes = source.getLong();
+      metadata.upperBoundMillis = source.hasRemaining() ? source.getLong() : 0;
     }
     return metadata;
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(ENCODED_SIZE)
-        .putLong(keyCount)
-        .putLong(lastVersion)
-        .putLong(clockMillis)
-        .putLong(tokenGeneration)
-        .putLong(tokenGenerationAgeMillis)
-        .putLong(tokenGenerationBytes)
-        .array();
+    ByteBuffer row =
+        ByteBuffer.allocate(ENCODED_SIZE + (upperBoundMillis == 0 ? 0 : Long.BYTES))
+            .putLong(keyCount)
+            .putLong(lastVersion)
+            .putLong(clockMillis)
+            .putLong(tokenGeneration)
+            .putLong(tokenGenerationAgeMillis)
+            .putLong(tokenGenerationBytes);
+    return (upperBoundMillis == 0 ? row : row.putLong(upperBoundMillis)).array();
   }
 }

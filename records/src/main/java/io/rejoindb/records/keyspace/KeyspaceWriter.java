@@ -88,6 +88,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
    */
   public boolean beginEntry(AgreedTime entryTime, long elapsedMillis) {
     time = new ReadTime(() -> entryTime);
+    metadata.upperBoundMillis = entryTime.isExact() ? 0 : entryTime.currentMillis();
     long tokenGeneration = metadata.tokenGeneration;
     tokens.advanceTime(tokenClock.advanceTime(entryTime, elapsedMillis));
     if (metadata.tokenGeneration != tokenGeneration) {

@@ -32,6 +32,12 @@ public final class LoggedState {
     return KeyspaceMetadata.decode(EntryPayload.findValue(entry, RowKeys.METADATA)).clockMillis;
   }
 
+  /** Returns the latest time of {@code entry} if the group's clocks disagreed then, or else 0. */
+  public static long readUpperBoundMillis(LogEntry entry) {
+    return KeyspaceMetadata.decode(EntryPayload.findValue(entry, RowKeys.METADATA))
+        .upperBoundMillis;
+  }
+
   /** Returns the ownership after {@code entry}, or null if it does not change it. */
   public static @Nullable SlotOwnership findOwnership(LogEntry entry) {
     return decodeOwnership(EntryPayload.findValue(entry, OwnershipRows.CONTENT_KEY));

@@ -1,5 +1,6 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.EntryCodec;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure null if {@code entries} follow the requested position
  * @param coveredMillis every write acknowledged before this time is in {@code entries} or precedes
- *     them; 0 if further entries are waiting
+ *     them; 0 if further entries are waiting or the group has no agreed time. It is negated if the
+ *     group's clocks disagree, so that it is only a lower bound of the time.
  * @param logEnd the request for the entries that commit from now on, if the log does not continue
  *     the requested position
  */
@@ -24,6 +26,14 @@ public record ArchiveReply(
     long coveredMillis,
     @Nullable ArchiveRequest logEnd) {
   static final ArchiveReply UNAVAILABLE = new ArchiveReply(Failure.UNAVAILABLE, List.of(), 0, null);
+
+  /** Returns {@code coveredMillis} for a reply that has every entry committed at {@code time}. */
+  static long computeCoveredMillis(@Nullable AgreedTime time) {
+    if (time == null) {
+      return 0;
+    }
+    return time.isExact() ? time.reachedMillis() : -time.reachedMillis();
+  }
 
   static void write(Encoder out, ArchiveReply reply) {
     out.writeNullable(reply.failure, Encoder::writeEnum);

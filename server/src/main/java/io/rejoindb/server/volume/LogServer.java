@@ -57,7 +57,7 @@ public record LogServer(NodeHandle node, GroupId group) {
 
   private ArchiveReply computeReply(ArchiveRequest request, long maxBytes) {
     ServingSession session = node.getView(group).session();
-    long timeMillis = node.getGroupClock().getCorrectedTime().toEpochMilli();
+    long timeMillis = ArchiveReply.computeCoveredMillis(node.getGroupClock().findTime());
     LogIndex readIndex = session == null ? null : confirmLeadership(session).orElse(null);
     if (session == null || readIndex == null) {
       return ArchiveReply.UNAVAILABLE;

@@ -1,0 +1,238 @@
+package io.rejoindb.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.ClockFaults;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.cli.backup.RestorePoint;
+import io.rejoindb.cli.transfer.RecordRestore;
+import io.rejoindb.cli.transfer.RecordSelection;
+import io.rejoindb.cli.transfer.RecordWriter;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Exit code 0, and the archiver's state {@code current}, mean a complete and current result. */
+@Execution(ExecutionMode.CONCURRENT)
+class RestoreCompletenessTest {
+  private static final GroupId GROUP = new GroupId(0);
+  private static final Duration SKEW = Duration.ofHours(1);
+
+  /** With two groups, these are in group 0 and group 1. */
+  private static final String LOW_KEY = "{b}order";
+
+  private static final String HIGH_KEY = "{a}order";
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+  private LocalCluster cluster;
+  private RejoinClient client;
+  private String configOption;
+  private Path backups;
+
+  @Test
+  void restoreRecordsChangesNothingIfTheBackupIsForeignOrAGroupIsDamaged() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    createBackup();
+    client.execute(Commands.delete(LOW_KEY));
+    client.execute(Commands.set(HIGH_KEY, "1"));
+
+    Path currentFile = backups.resolve("backup-000001/group-1/CURRENT");
+    byte[] content = Files.readAllBytes(currentFile);
+    Files.writeString(currentFile, "");
+    assertThat(restoreRecords("--parallel=1").errorOutput()).contains("group-1 is damaged");
+    assertThat(client.execute(Commands.exists(LOW_KEY))).isFalse();
+    Files.write(currentFile, content);
+
+    String foreignId = UUID.randomUUID().toString();
+    editManifest("backup-000001", cluster.getConfig().getClusterId().toString(), foreignId);
+    assertThat(restoreRecords("--parallel=2").errorOutput())
+        .contains("--from-cluster " + foreignId);
+    assertThat(client.execute(Commands.exists(HIGH_KEY))).isTrue();
+    assertThat(restoreRecords("--from-cluster=" + foreignId).output())
+        .contains("1 written, 1 deleted");
+  }
+
+  @Test
+  void deleteOthersReachesEveryGroupAlthoughTheClientMissedAMove() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    createBackup();
+    client.execute(Commands.set(HIGH_KEY, "1"));
+    Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
+
+    new RecordRestore(
+            client,
+            cluster.getAdmin(),
+            new RecordSelection(List.of(), ""),
+            new RecordWriter.Options(true, 1000, 1, _ -> {}),
+            clusters.createDirectory())
+        .restoreRecords(RestorePoint.select(backups, null));
+
+    assertThat(client.execute(Commands.exists(HIGH_KEY))).isFalse();
+  }
+
+  @Test
+  void aBackupDoesNotInheritADamagedHash() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    byte[] value = new byte[3 << 20];
+    new Random(1).nextBytes(value);
+    client.execute(Commands.set(LOW_KEY, value));
+    createBackup();
+    editManifest("backup-000001", "(\"sha256\": \")\\w{8}", "$100000000");
+
+    createBackup();
+
+    assertThat(exportRecords("--backup=" + backups)).contains(LOW_KEY);
+  }
+
+  @Test
+  void aRepeatedExportHasTheWritesSinceTheFailedRun() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    Path directory = clusters.createDirectory();
+    Cli.assertSucceeds("export", configOption, "--directory=" + directory);
+    // This is the directory of a run that ended after its first file.
+    Cli.assertSucceeds("backup", configOption, "--directory=" + directory.resolve("snapshot"));
+    Files.delete(directory.resolve("group-1.jsonl"));
+    Path manifest = directory.resolve("export.json");
+    Files.writeString(manifest, Files.readString(manifest).replace("checksums", "unknown"));
+    List.of(LOW_KEY, HIGH_KEY).forEach(key -> client.execute(Commands.set(key, "1")));
+
+    Cli.assertSucceeds("export", configOption, "--directory=" + directory);
+
+    assertThat(directory.resolve("group-0.jsonl")).content().contains(LOW_KEY);
+    assertThat(directory.resolve("group-1.jsonl")).content().contains(HIGH_KEY);
+  }
+
+  @Test
+  void theArchiverTakesABackupAfterARemovalAndAfterADamagedManifest() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    client.execute(Commands.set(HIGH_KEY, "1"));
+    startArchiver().getProcess().destroyForcibly().waitFor();
+    Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=0");
+    Cli.assertSucceeds("remove-group", configOption, "--group=1");
+
+    try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
+      archiver.waitForOutput("Group 0: current");
+      assertThat(backups.resolve("backup-000002")).exists();
+      assertThat(exportAt(Instant.now())).contains(HIGH_KEY);
+    }
+
+    Files.writeString(backups.resolve("backup-000002/manifest.json"), "{");
+    try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
+      archiver.waitForOutput("Group 0: current");
+      assertThat(backups.resolve("backup-000003")).exists();
+    }
+  }
+
+  @Test
+  void aLeaderWhoseClockIsAheadArchivesNoFutureTimeWhileAFollowerIsDown() throws Exception {
+    ClockFaults clocks = new ClockFaults(clusters.createDirectory(), Cli.getLauncher());
+    startCluster(1, clocks.getLauncher());
+    MemberName leader = cluster.waitForLeader(GROUP);
+    clocks.setSkew(leader, SKEW);
+    cluster.kill(
+        cluster.getLayout().getMembers(GROUP).stream()
+            .filter(name -> !name.equals(leader))
+            .limit(1)
+            .toList());
+    client.execute(Commands.set(HIGH_KEY, "1"));
+    startArchiver();
+    client.execute(Commands.set(LOW_KEY, "1"));
+
+    assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+  }
+
+  @Test
+  void laterTimesAreRestoredAfterTheClocksOfAnIdleGroupAreSetBack() throws Exception {
+    ClockFaults clocks = new ClockFaults(clusters.createDirectory(), Cli.getLauncher());
+    List<MemberName> members = new ClusterLayout("orders", 1, 3, 0).getMembers(GROUP);
+    startCluster(1, clocks.getLauncher());
+    Cli archiver = startArchiver();
+    for (MemberName member : members) {
+      clocks.setSkew(member, SKEW);
+    }
+    client.execute(Commands.set(HIGH_KEY, "1"));
+    assertThat(exportAt(Instant.now().plus(SKEW).plusSeconds(1))).contains(HIGH_KEY);
+    for (MemberName member : members) {
+      clocks.setSkew(member, Duration.ZERO);
+    }
+    archiver.waitForOutput("Wrote backup-000002");
+    client.execute(Commands.set(LOW_KEY, "1"));
+
+    assertThat(exportAt(Instant.now())).contains(HIGH_KEY, LOW_KEY);
+  }
+
+  private void startCluster(int groupCount, Launcher launcher) throws Exception {
+    cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", groupCount, 3, 0), 0, Map.of(), launcher));
+    client = clusters.connect(cluster);
+    configOption = "--config=" + cluster.getConfig().getFile();
+    backups = clusters.createDirectory();
+  }
+
+  private Cli startArchiver() throws Exception {
+    return PointInTimeRestoreTest.startArchiver(clusters, cluster, backups);
+  }
+
+  private void createBackup() throws Exception {
+    Cli.assertSucceeds("backup", configOption, "--directory=" + backups);
+  }
+
+  /** Also removes the checksum, which the manifest of an earlier release lacks. */
+  private void editManifest(String backupName, String pattern, String replacement)
+      throws Exception {
+    Path file = backups.resolve(backupName, "manifest.json");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceAll(pattern, replacement).replace("checksum", "unknown"));
+  }
+
+  private Cli.Result restoreRecords(String option) throws Exception {
+    return Cli.run(
+        "restore-records", configOption, "--backup=" + backups, "--delete-others", option);
+  }
+
+  /** Returns the lines of group 0, once the archive has reached {@code time}. */
+  private String exportAt(Instant time) throws Exception {
+    return exportRecords("--backup=" + backups, "--time=" + time);
+  }
+
+  private String exportRecords(String... options) throws Exception {
+    Poller poller = new Poller(LocalCluster.TIMEOUT, _ -> {});
+    while (true) {
+      Path directory = clusters.createDirectory();
+      Cli.Result result = runExport(directory, options);
+      if (!result.errorOutput().contains("it ends at")) {
+        assertThat(result.exitCode()).as(result.toString()).isZero();
+        return Files.readString(directory.resolve("group-0.jsonl"));
+      }
+      poller.waitFor("the archive: " + result);
+    }
+  }
+
+  private static Cli.Result runExport(Path directory, String... options) throws Exception {
+    return Cli.run(
+        Stream.concat(Stream.of("export", "--directory=" + directory), Stream.of(options))
+            .toArray());
+  }
+}

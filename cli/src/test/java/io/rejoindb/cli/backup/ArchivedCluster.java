@@ -1,0 +1,196 @@
+package io.rejoindb.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.cli.backup.BackupManifest.BackupFile;
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.image.ImageFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Writes the backups and the archive of a cluster without processes, at given times. */
+final class ArchivedCluster implements AutoCloseable {
+  /** Times are in seconds since this instant. */
+  private static final Instant START_TIME = Instant.parse("2027-01-01T12:00:00Z");
+
+  private final ClusterId clusterId = new ClusterId(UUID.randomUUID());
+  private final ClusterLayout layout;
+  private final BackupRepository repository;
+  private final List<Group> groups = new ArrayList<>();
+
+  /** Starts with a backup of empty groups at time 0. */
+  ArchivedCluster(Path backups, ClusterLayout layout) throws IOException {
+    this.layout = layout;
+    repository = new BackupRepository(backups);
+    for (GroupId group : layout.getGroups()) {
+      groups.add(new Group(backups, group));
+    }
+    createBackup(0);
+  }
+
+  static Instant toInstant(double seconds) {
+    return START_TIME.plusMillis(Math.round(1000 * seconds));
+  }
+
+  Group getGroup(int id) {
+    return groups.get(id);
+  }
+
+  void createBackup(double seconds) throws IOException {
+    repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+    List<GroupBackup> copies = new ArrayList<>();
+    for (Group group : groups) {
+      copies.add(group.copyStore(seconds));
+    }
+    repository.commitPartial(
+        new BackupManifest(
+            BackupManifest.FORMAT, clusterId, layout, null, toInstant(seconds), copies));
+  }
+
+  /** Commits and archives the release of {@code slots}, and then their acquisition. */
+  void moveSlots(
+      SlotSet slots, Group source, Group target, double releaseSeconds, double acquisitionSeconds)
+      throws IOException {
+    SlotMove move =
+        new SlotMove(
+            UUID.randomUUID(), slots, target.id, source.history.id(), 1, SlotMove.Step.RELEASED, 1);
+    source.setOwnership(
+        source.ownership.assignSlots(slots, 1, target.id).withMove(move), releaseSeconds);
+    target.setOwnership(target.ownership.assignSlots(slots, 1, null), acquisitionSeconds);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Group group : groups) {
+      group.store.close();
+    }
+    repository.close();
+  }
+
+  final class Group {
+    final GroupArchive archive;
+    private final GroupId id;
+    private final History history = History.createInitial(HistoryId.draw(new Random()));
+    private final RocksStateStore store;
+    private final List<LogEntry> unarchivedEntries = new ArrayList<>();
+    private SlotOwnership ownership;
+    private LogPosition position = LogPosition.ZERO;
+    private ArchiveWriter writer;
+    private Duration disagreement = Duration.ZERO;
+
+    private Group(Path backups, GroupId id) throws IOException {
+      this.id = id;
+      archive = new GroupArchive(backups, id, history.id());
+      ownership = SlotOwnership.createInitial(layout.getInitialSlots(id));
+      repository.getDisk().createDirectory("store-" + id);
+      store =
+          (RocksStateStore)
+              RocksStoreFactory.createOffline().open(repository.getDisk(), "store-" + id);
+      commitEntry(0, _ -> {});
+      unarchivedEntries.clear();
+      writer = ArchiveWriter.resumeArchive(archive, null, position);
+    }
+
+    /** Commits a write whose logged clock is {@code seconds}. */
+    Group writeKey(String key, double seconds) throws IOException {
+      byte[] bytes = key.getBytes(UTF_8);
+      commitEntry(
+          seconds,
+          keyspace -> StringWrites.putString(keyspace, bytes, null, bytes, StoredRecord.NO_EXPIRY));
+      return this;
+    }
+
+    /** Archives the new entries in a frame for each of {@code times}. */
+    Group archiveAt(double... times) throws IOException {
+      for (double seconds : times) {
+        long coveredMillis = toInstant(seconds).toEpochMilli();
+        writer.appendReply(
+            new ArchiveReply(null, List.copyOf(unarchivedEntries), coveredMillis, null));
+        unarchivedEntries.clear();
+      }
+      return this;
+    }
+
+    /** Sets how far the upper bound of later entries' times is above the given time. */
+    Group setClockDisagreement(Duration newDisagreement) {
+      disagreement = newDisagreement;
+      return this;
+    }
+
+    void restartArchiver() throws IOException {
+      writer = ArchiveWriter.resumeArchive(archive, null, position);
+    }
+
+    boolean continuesBackup(String backupName) throws IOException {
+      return writer.continuesBackup(
+          repository.readManifest(backupName).findGroup(id).orElseThrow());
+    }
+
+    private void setOwnership(SlotOwnership updated, double seconds) throws IOException {
+      ownership = updated;
+      commitEntry(seconds, keyspace -> keyspace.setOwnership(updated, SlotSet.ALL));
+      archiveAt(seconds);
+    }
+
+    private void commitEntry(double seconds, Consumer<KeyspaceWriter> change) throws IOException {
+      var keyspace =
+          new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
+      // The logged clock goes back only once the writer knows that no key has expired.
+      var _ = keyspace.findExpiredKeys(START_TIME.plus(Duration.ofDays(1)).toEpochMilli());
+      long reachedMillis = toInstant(seconds).toEpochMilli();
+      AgreedTime time = new AgreedTime(reachedMillis, reachedMillis + disagreement.toMillis());
+      assertThat(keyspace.beginEntry(time, 0)).isTrue();
+      change.accept(keyspace);
+      position = new LogPosition(new Term(1), new LogIndex(position.index().value() + 1));
+      LogEntry entry = new DataEntry(position, keyspace.sealEntry());
+      store.apply(List.of(entry));
+      unarchivedEntries.add(entry);
+    }
+
+    private GroupBackup copyStore(double seconds) throws IOException {
+      LocalDisk disk = repository.getDisk();
+      String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, id);
+      store.checkpoint(directory);
+      List<BackupFile> files = new ArrayList<>();
+      for (ImageFile file : ImageFile.listFiles(disk, directory)) {
+        String path = Disk.join(directory, file.name());
+        files.add(new BackupFile(file.name(), file.sizeBytes(), repository.computeSha256(path)));
+      }
+      long timeMillis = toInstant(seconds).toEpochMilli();
+      return new GroupBackup(
+          id, layout.getMemberName(id, 0), history.id(), position, timeMillis, ownership, 0, files);
+    }
+  }
+}

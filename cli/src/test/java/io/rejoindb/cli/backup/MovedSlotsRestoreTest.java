@@ -1,0 +1,129 @@
+package io.rejoindb.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.cli.transfer.RecordExport;
+import io.rejoindb.cli.transfer.RecordSelection;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores single groups, while slots move from group 0 to the added group 2. */
+class MovedSlotsRestoreTest {
+  private static final SlotSet MOVED_SLOTS = SlotSet.ofRange(3000, 3999);
+
+  @TempDir Path backups;
+  @TempDir Path directory;
+  private ArchivedCluster cluster;
+  private final List<String> progressLines = new ArrayList<>();
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new ArchivedCluster(backups, new ClusterLayout("orders", 2, 3, 0).withAddedGroups(1));
+    cluster.getGroup(0).writeKey("{b}moved", 1);
+    archiveAllGroups(2);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theTimeMovesBackAlikeForEachNamedGroup() throws IOException {
+    moveSlots(5.5);
+
+    assertThat(exportGroups(5.2, 0)).contains("{b}moved");
+    assertThat(exportGroups(5.2, 1)).isEmpty();
+    assertThat(exportGroups(5.2, 0, 1, 2)).contains("{b}moved");
+    assertThat(progressLines)
+        .filteredOn(line -> line.startsWith("Exporting"))
+        .hasSize(3)
+        .allMatch(line -> line.endsWith(ArchivedCluster.toInstant(4.999).toString()));
+  }
+
+  @Test
+  void aLongMoveIsRefusedOnlyForItsGroups() throws IOException {
+    moveSlots(8);
+
+    assertThatThrownBy(() -> exportGroups(7, 0))
+        .hasMessageContaining("3000-3999 have no single owner");
+    assertThatThrownBy(() -> exportGroups(7, 2))
+        .hasMessageContaining("3000-3999 have no single owner");
+    assertThat(exportGroups(7, 1)).isEmpty();
+  }
+
+  @Test
+  void aVolumeIsNotRestoredFromACopyThatEndsBeforeTheGroupGotSlots() throws IOException {
+    Path outdatedCopy = directory.resolve("copy");
+    Directories.copyTree(backups, outdatedCopy);
+    moveSlots(5.5);
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      ClusterConfig config =
+          ClusterRestore.restoreCluster(
+                  RestorePoint.select(backups, ArchivedCluster.toInstant(7)),
+                  directory.resolve("restored"),
+                  new ClusterRestore.Options(
+                      null, null, unusedPorts.getBasePort(), false, 1, _ -> {}))
+              .config();
+
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .hasMessageContaining("the archive of group 2 does not cover");
+      assertThat(restoreVolume(config, backups)).isNotEmptyDirectory();
+
+      Path plan = config.getFile().resolveSibling(MemberRestore.FILE_NAME);
+      Files.writeString(plan, Files.readString(plan).replace("ownership_revisions", "unknown"));
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .as("with the file of an earlier release")
+          .hasMessageContaining("the archive of group 2 does not cover");
+    }
+  }
+
+  private Path restoreVolume(ClusterConfig config, Path source) throws IOException {
+    Path volume = Files.createTempDirectory(directory, "volume");
+    MemberRestore.restoreVolume(config, source, new MemberName("orders-2-0"), volume, directory);
+    return volume;
+  }
+
+  private void moveSlots(double acquisitionSeconds) throws IOException {
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 5, acquisitionSeconds);
+    archiveAllGroups(10);
+  }
+
+  private void archiveAllGroups(double seconds) throws IOException {
+    for (int group = 0; group < 3; group++) {
+      cluster.getGroup(group).archiveAt(seconds);
+    }
+  }
+
+  private String exportGroups(double seconds, int... groups) throws IOException {
+    Path target = Files.createTempDirectory(directory, "export");
+    RecordExport export =
+        new RecordExport(
+            target,
+            new RecordSelection(IntStream.of(groups).mapToObj(GroupId::new).toList(), ""),
+            new ClusterBackup.Options(1, 1, Duration.ZERO, progressLines::add));
+    StringBuilder text = new StringBuilder();
+    for (String name :
+        export.exportPoint(RestorePoint.select(backups, ArchivedCluster.toInstant(seconds)))) {
+      text.append(Files.readString(target.resolve(name)));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,15 @@
+# After a majority of the clocks was ahead, `--time` restores omitted writes
+
+Found by an independent test of the backup tools, on real processes.
+
+**Symptom.** Two clocks of three were an hour ahead for 3 s. Every time in the next hour was restored without the later writes, with exit code 0. A new backup did not help an idle group.
+
+**Cause.** The replay ended where the clock first passed the time. An idle group's logged clock stays ahead, so its backup was dated an hour late and skipped.
+
+**Fix.** The replay reads on to the next backup. If the clock goes back, it continues when no write lies in between, and otherwise refuses. The archiver takes a backup when the
+clock goes back, and a backup's time is limited to the group's agreed time. Replaying to the last crossing was rejected: for clocks that were behind, it includes later writes.
+
+**Cost.** A restore reads the archive up to the next backup, or to its end. If the clocks are wrongly set back, the times that they repeat are refused, although the first occurrence was right.
+A majority that is steadily wrong is the group's clock, and is not detected.
+
+**Tests.** `ArchiveReplayTest`, and `RestoreCompletenessTest.laterTimesAreRestoredAfterTheClocksOfAnIdleGroupAreSetBack`.
