@@ -65,6 +65,11 @@ public final class AdminClient {
     return config;
   }
 
+  /** Returns a client that knows the groups which were added or removed since this one's start. */
+  public AdminClient withCurrentLayout() {
+    return new AdminClient(config.withCurrentLayout(), gateway);
+  }
+
   public ProcessGateway getGateway() {
     return gateway;
   }

@@ -12,6 +12,7 @@ import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.RereadValue;
 import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -51,8 +52,9 @@ final class HttpGateway implements ProcessGateway {
   private final HttpTransport transport;
   private final AddressBook addressBook;
   private final Secrets secrets;
-  private final String statusPassword;
+  private final RereadValue<String> statusPasswordFile;
   private final Duration statusTimeout;
+  private volatile String statusPassword;
 
   HttpGateway(ClusterConfig config, @Nullable Path addressFile, Duration statusTimeout) {
     this.transport = new HttpTransport(config);
@@ -65,11 +67,15 @@ final class HttpGateway implements ProcessGateway {
             .filter(candidate -> Files.exists(secrets.getPasswordFile(candidate)))
             .findFirst()
             .orElse(AccessRole.READ_ONLY);
-    this.statusPassword = secrets.readPassword(role);
+    this.statusPasswordFile = new RereadValue<>(() -> config.getSecrets().readPassword(role));
+    this.statusPassword = statusPasswordFile.readValue();
   }
 
   @Override
   public Map<MemberName, Address> readAddresses() {
+    // Each round of requests starts here, and a command may outlive a rotation.
+    statusPassword = statusPasswordFile.readValue();
+    transport.reloadAuthorities();
     addressBook.reloadLayout();
     addressBook.reload();
     return addressBook.getAddresses();

@@ -7,6 +7,7 @@ import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.RereadValue;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
@@ -65,8 +66,10 @@ public final class HttpTransport {
   }
 
   private final ClusterId clusterId;
-  private final @Nullable SSLSocketFactory tlsSocketFactory;
+  private final @Nullable RereadValue<List<Certificate>> authorityFile;
   private final HostResolver resolver;
+  private List<Certificate> authorities = List.of();
+  private volatile @Nullable SSLSocketFactory tlsSocketFactory;
 
   public HttpTransport(ClusterConfig config) {
     this(config, SHARED_RESOLVER);
@@ -75,8 +78,21 @@ public final class HttpTransport {
   HttpTransport(ClusterConfig config, HostResolver resolver) {
     this.resolver = resolver;
     clusterId = config.getClusterId();
-    tlsSocketFactory =
-        config.findTlsFiles().map(files -> createSocketFactory(files.caFile())).orElse(null);
+    authorityFile =
+        config
+            .findTlsFiles()
+            .map(files -> new RereadValue<>(() -> readAuthorities(files.caFile())))
+            .orElse(null);
+    reloadAuthorities();
+  }
+
+  /** Trusts the certificates that {@code tls.ca_file} holds now. */
+  synchronized void reloadAuthorities() {
+    List<Certificate> current = authorityFile == null ? List.of() : authorityFile.readValue();
+    if (!current.equals(authorities)) {
+      tlsSocketFactory = createSocketFactory(current);
+      authorities = current;
+    }
   }
 
   /** Sends {@code request} to the process {@code name}, whose base port is in {@code address}. */
@@ -166,12 +182,24 @@ public final class HttpTransport {
     }
   }
 
-  private static SSLSocketFactory createSocketFactory(Path caFile) {
+  private static List<Certificate> readAuthorities(Path caFile) {
     try (InputStream input = Files.newInputStream(caFile)) {
+      List<Certificate> certificates =
+          List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
+      if (certificates.isEmpty()) {
+        throw new ConfigException(caFile + ": tls.ca_file holds no certificate");
+      }
+      return certificates;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(caFile + ": cannot load tls.ca_file: " + e, e);
+    }
+  }
+
+  private static SSLSocketFactory createSocketFactory(List<Certificate> certificates) {
+    try {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      for (Certificate certificate : certificates) {
         trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
       }
       var trustManagers =
@@ -181,7 +209,7 @@ public final class HttpTransport {
       context.init(null, trustManagers.getTrustManagers(), null);
       return context.getSocketFactory();
     } catch (IOException | GeneralSecurityException e) {
-      throw new ConfigException(caFile + ": cannot load tls.ca_file: " + e, e);
+      throw new ConfigException("cannot trust the certificates of tls.ca_file: " + e, e);
     }
   }
 }

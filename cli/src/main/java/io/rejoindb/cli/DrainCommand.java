@@ -7,6 +7,7 @@ import io.rejoindb.admin.operation.LeaderMover;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.List;
@@ -57,8 +58,7 @@ final class DrainCommand implements Callable<Integer> {
             mover.moveLeader(
                 group, name -> !names.contains(name), report.createPoller(restart.stepTimeout)));
     if (hook != null) {
-      return restart.restartMembers(
-          client, hook, groups, member -> names.contains(member.name()), report);
+      return restart.restartMembers(client, hook, groups, this::isResident, this::isOnHost, report);
     }
     StopSafety safety = client.checkSafeToStop(names);
     report.printReport(
@@ -67,18 +67,24 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private Set<MemberName> findResidents(AdminClient client) {
-    // The address file brackets an IPv6 address, and an Address does not.
-    String bareHost = host.strip().replaceFirst("^\\[(.*)]$", "$1");
     Set<MemberName> names =
         client.getStatus().groups().stream()
             .flatMap(group -> group.members().stream())
-            .filter(member ->
-                member.address() != null && member.address().host().equalsIgnoreCase(bareHost))
+            .filter(this::isResident)
             .map(MemberStatus::name)
             .collect(Collectors.toSet());
     if (names.isEmpty()) {
       throw new AdminException("no member has an address on " + host);
     }
     return names;
+  }
+
+  private boolean isResident(MemberStatus member) {
+    return member.listAddresses().stream().anyMatch(this::isOnHost);
+  }
+
+  private boolean isOnHost(Address address) {
+    // The address file brackets an IPv6 address, and an Address does not.
+    return address.host().equalsIgnoreCase(host.strip().replaceFirst("^\\[(.*)]$", "$1"));
   }
 }

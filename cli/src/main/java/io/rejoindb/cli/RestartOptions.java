@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.operation.RollingRestart;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
 import java.util.List;
@@ -31,16 +32,22 @@ final class RestartOptions {
 
   /**
    * Restarts the members of {@code groups} that {@code filter} accepts, and returns the exit code.
+   *
+   * @param isTarget selects among the addresses of a member that has two processes
    */
   int restartMembers(
       AdminClient client,
       String hook,
       List<GroupId> groups,
       Predicate<MemberStatus> filter,
+      Predicate<Address> isTarget,
       ReportOptions report) {
     RollingRestart.Result result =
         new RollingRestart(
-                client, new ShellHook(hook, stepTimeout), stepTimeout, report::printProgress)
+                client,
+                new ShellHook(hook, isTarget, stepTimeout),
+                stepTimeout,
+                report::printProgress)
             .run(groups, filter, parallelGroupCount);
     String failures =
         result.failures().stream()

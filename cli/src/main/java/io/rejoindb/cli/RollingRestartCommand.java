@@ -40,12 +40,13 @@ final class RollingRestartCommand implements Callable<Integer> {
     AdminClient client = cluster.openClient();
     return groups.isEmpty()
         ? restart.restartMembers(
-            client, hook, client.getConfig().getLayout().getGroups(), _ -> true, report)
+            client, hook, client.getConfig().getLayout().getGroups(), _ -> true, _ -> true, report)
         : restart.restartMembers(
             client,
             hook,
             ClusterOptions.checkGroups(client, groups),
             member -> !member.witness(),
+            _ -> true,
             report);
   }
 }

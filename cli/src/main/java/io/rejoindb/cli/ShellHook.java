@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Runs the operator's shell command. The member is passed in the environment, never in the text.
  */
-record ShellHook(String command, Duration timeout) implements RollingRestart.Hook {
+record ShellHook(String command, Predicate<Address> isTarget, Duration timeout)
+    implements RollingRestart.Hook {
   static final String VARIABLES_HELP =
       "It gets REJOINDB_MEMBER, REJOINDB_KIND (replica or witness), REJOINDB_HOST and REJOINDB_PORT in its environment.";
 
@@ -24,7 +26,7 @@ record ShellHook(String command, Duration timeout) implements RollingRestart.Hoo
         new ProcessBuilder("sh", "-c", "exec >&2 </dev/null\n" + command)
             .redirectOutput(Redirect.DISCARD)
             .redirectError(Redirect.INHERIT);
-    Address address = member.address();
+    Address address = member.listAddresses().stream().filter(isTarget).findFirst().orElse(null);
     Map<String, String> environment = builder.environment();
     environment.put("REJOINDB_MEMBER", member.name().value());
     environment.put("REJOINDB_KIND", member.witness() ? "witness" : "replica");

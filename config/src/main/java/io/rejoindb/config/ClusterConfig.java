@@ -106,6 +106,11 @@ public final class ClusterConfig {
         getGroupChangesFile(), layout.withChanges(GroupChanges.NONE));
   }
 
+  /** Returns these settings with the group changes that are on the disk now. */
+  public ClusterConfig withCurrentLayout() {
+    return new ClusterConfig(file, table);
+  }
+
   /** Returns the error for a cluster that has {@code group}, which these files lack. */
   public ConfigException createOutdatedError(GroupId group) {
     return new ConfigException(

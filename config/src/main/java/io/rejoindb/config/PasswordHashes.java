@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ public final class PasswordHashes {
   private static final String DEFAULT_USER_NAME = "default";
   private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{64}");
 
-  private record Entry(AccessRole role, String hexHash) {}
+  /** One line of the file. */
+  public record Entry(AccessRole role, String hexHash) {}
 
   private final List<Entry> entries;
 
@@ -53,11 +55,21 @@ public final class PasswordHashes {
 
   /** Returns the role of {@code userName} if it has {@code password}; "default" is any user. */
   public Optional<AccessRole> authenticate(String userName, byte[] password) {
+    return findEntry(userName, password).map(Entry::role);
+  }
+
+  /** Returns whether the password of {@code entry} is still accepted. */
+  public boolean contains(Entry entry) {
+    return entries.contains(entry);
+  }
+
+  /** Like {@link #authenticate(String, byte[])}, but returns the line that accepts the password. */
+  public Optional<Entry> findEntry(String userName, byte[] password) {
     byte[] hash = hashPassword(password);
     return entries.stream()
         .filter(entry -> MessageDigest.isEqual(HexFormat.of().parseHex(entry.hexHash()), hash))
-        .map(Entry::role)
-        .filter(role -> userName.equals(DEFAULT_USER_NAME) || userName.equals(role.getUserName()))
+        .filter(entry ->
+            userName.equals(DEFAULT_USER_NAME) || userName.equals(entry.role().getUserName()))
         .findFirst();
   }
 
@@ -82,7 +94,7 @@ public final class PasswordHashes {
           row.lineNumber(),
           "expected readonly, application or administrator, then a SHA-256 hash in hexadecimal");
     }
-    return new Entry(role.get(), row.fields().get(1));
+    return new Entry(role.get(), row.fields().get(1).toLowerCase(Locale.ROOT));
   }
 
   private static byte[] hashPassword(byte[] password) {

@@ -10,6 +10,7 @@ import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogRange;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 
 /** A checkpoint that is being sent, and the pin that keeps the log after it. */
 final class ImageExport implements Closeable {
@@ -39,6 +40,10 @@ final class ImageExport implements Closeable {
   void createCheckpoint(StateStore store) throws IOException {
     retention.pin(directory, store.getAppliedState().position().index().next());
     store.checkpoint(directory);
+  }
+
+  void verifyCheckpoint(BooleanSupplier isCancelled) throws IOException {
+    stores.verifyExcept(disk, directory, _ -> isCancelled.getAsBoolean());
   }
 
   /** Returns the image of the checkpoint. Closing it closes this export. */

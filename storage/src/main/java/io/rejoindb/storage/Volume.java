@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -244,6 +245,25 @@ public final class Volume implements ImageProvider, Closeable {
       try (export) {
         throw failure;
       }
+    }
+  }
+
+  /**
+   * Verifies the log and the store as they are on the disk, and repairs a damaged identity copy. It
+   * may run on any thread.
+   *
+   * @param isCancelled is polled between files, and skips the rest
+   */
+  public void verifyFiles(BooleanSupplier isCancelled) throws IOException {
+    root.repairIdentity();
+    try (var export = new ImageExport(disk, stores, retention, exportCount.incrementAndGet())) {
+      Log log;
+      try (Closeable _ = lockOpenData(dataLock.readLock())) {
+        log = data.log();
+        export.createCheckpoint(data.store());
+      }
+      log.verifySegments(isCancelled);
+      export.verifyCheckpoint(isCancelled);
     }
   }
 

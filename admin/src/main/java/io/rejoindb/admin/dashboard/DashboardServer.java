@@ -17,7 +17,7 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.config.RereadValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -130,7 +130,7 @@ public final class DashboardServer implements AutoCloseable {
 
   private synchronized ClusterStatus getStatus() {
     if (cachedStatus == null || System.nanoTime() - cachedAtNanos > STATUS_LIFETIME.toNanos()) {
-      cachedStatus = client.getStatus();
+      cachedStatus = client.withCurrentLayout().getStatus();
       cachedAtNanos = System.nanoTime();
     }
     return cachedStatus;
@@ -161,11 +161,14 @@ public final class DashboardServer implements AutoCloseable {
   }
 
   private static BasicAuthenticator createAuthenticator(ClusterConfig config) {
-    PasswordHashes passwordHashes = config.getSecrets().readPasswordHashes();
+    var passwordHashes = new RereadValue<>(config.getSecrets()::readPasswordHashes);
     return new BasicAuthenticator("RejoinDB", UTF_8) {
       @Override
       public boolean checkCredentials(String userName, String password) {
-        return passwordHashes.authenticate(userName, password.getBytes(UTF_8)).isPresent();
+        return passwordHashes
+            .readValue()
+            .authenticate(userName, password.getBytes(UTF_8))
+            .isPresent();
       }
     };
   }

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -71,7 +72,7 @@ public final class RollingRestart {
         .flatMap(group -> group.members().stream())
         .filter(member -> member.witness() && filter.test(member))
         .forEach(member -> witnesses.putIfAbsent(member.name(), member));
-    restartInOrder(witnesses.values());
+    restartInOrder(witnesses.values(), filter);
     return new Result(List.copyOf(restarted), List.copyOf(failures));
   }
 
@@ -83,16 +84,17 @@ public final class RollingRestart {
             .sorted(
                 Comparator.comparing((MemberStatus member) -> member.state().isProvenVoter())
                     .thenComparing(member -> member.state() == MemberState.LEADER))
-            .toList());
+            .toList(),
+        filter);
   }
 
-  private boolean restartInOrder(Collection<MemberStatus> members) {
+  private boolean restartInOrder(Collection<MemberStatus> members, Predicate<MemberStatus> filter) {
     for (MemberStatus member : members) {
       if (!failures.isEmpty()) {
         break;
       }
       try {
-        restartMember(member);
+        restartMember(member.name(), filter);
       } catch (AdminException | ConfigException e) {
         failures.add(member.name() + ": " + e.getMessage());
       }
@@ -100,11 +102,16 @@ public final class RollingRestart {
     return failures.isEmpty();
   }
 
-  private void restartMember(MemberStatus member) {
-    MemberName name = member.name();
+  private void restartMember(MemberName name, Predicate<MemberStatus> filter) {
     List<GroupId> groups = client.getGroupsOf(List.of(name));
     List<GroupView> views = waitUntilSafe(name, groups);
-    if (!failures.isEmpty()) {
+    // The member may have moved, or lost its seat, since the start of the run.
+    Optional<MemberStatus> member =
+        views.stream()
+            .flatMap(view -> GroupAnalysis.analyze(view).findMember(name).stream())
+            .filter(filter)
+            .findFirst();
+    if (!failures.isEmpty() || member.isEmpty()) {
       return;
     }
     Map<GroupId, Long> previousGenerations =
@@ -112,7 +119,7 @@ public final class RollingRestart {
             .collect(
                 Collectors.toMap(
                     GroupView::group, view -> getGeneration(GroupAnalysis.analyze(view), name)));
-    hook.restart(member);
+    hook.restart(member.get());
     client.waitUntilRejoined(
         groups,
         name::equals,

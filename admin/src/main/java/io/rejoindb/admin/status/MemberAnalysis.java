@@ -3,6 +3,7 @@ package io.rejoindb.admin.status;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
@@ -37,6 +38,7 @@ final class MemberAnalysis {
     return new MemberStatus(
         seat.name(),
         observation.address(),
+        findAdmittedAddress(seat),
         verdict.state(),
         seat.generation() == null ? null : seat.generation().number(),
         observation.isDiskFull()
@@ -58,6 +60,15 @@ final class MemberAnalysis {
   /** Returns whether the reason of {@code member} is other than that of a working voter. */
   static boolean needsAttention(MemberStatus member) {
     return !member.reason().equals(WORKING_LEADER) && !member.reason().equals(WORKING_FOLLOWER);
+  }
+
+  private @Nullable Address findAdmittedAddress(Seat seat) {
+    return view.findOccupant(seat)
+        .map(occupant -> occupant.observation().address())
+        .orElseGet(() ->
+            findFollower(seat).filter(FollowerStatus::responsive).isPresent()
+                ? seat.address()
+                : null);
   }
 
   private Verdict decideState(

@@ -4,12 +4,16 @@ import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a group, data replica or witness.
  *
+ * @param admittedAddress where the process that holds the seat runs, if it is known to run. It
+ *     differs from {@code address} while a replacement runs beside it.
  * @param generation the number of the generation that the group admitted last, if known
  * @param reason why the member is in {@code state}, and what to do about it
  * @param starting whether its process runs, but has neither opened nor refused its volume
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record MemberStatus(
     MemberName name,
     @Nullable Address address,
+    @Nullable Address admittedAddress,
     MemberState state,
     @Nullable Long generation,
     String reason,
@@ -32,6 +37,11 @@ public record MemberStatus(
     @Nullable GroupFormat supportedFormat,
     @Nullable MemberSpeed speed,
     @Nullable ResourceUsage usage) {
+
+  /** Returns the addresses of the member's processes, that of the admitted one first. */
+  public List<Address> listAddresses() {
+    return Stream.concat(Stream.ofNullable(admittedAddress), Stream.ofNullable(address)).toList();
+  }
 
   public Optional<String> findSlowReason() {
     return Optional.ofNullable(speed).map(MemberSpeed::slowReason);

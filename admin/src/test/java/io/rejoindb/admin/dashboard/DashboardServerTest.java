@@ -11,6 +11,7 @@ import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Role;
 import java.io.IOException;
@@ -22,8 +23,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +112,30 @@ class DashboardServerTest {
       assertThat(requestStatusCode(server, "GET", "readonly:wrong")).isEqualTo(401);
       assertThat(requestStatusCode(server, "GET", credentials)).isEqualTo(200);
       assertThat(requestStatusCode(server, "POST", credentials)).isEqualTo(405);
+
+      String newPassword = "n".repeat(32);
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(newPassword.getBytes(UTF_8));
+      Files.writeString(
+          cluster.config.getSecrets().getPasswordHashesFile(),
+          "readonly " + HexFormat.of().formatHex(hash));
+      assertThat(requestStatusCode(server, "GET", credentials)).isEqualTo(401);
+      assertThat(requestStatusCode(server, "GET", "readonly:" + newPassword)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void followsAddedAndRemovedGroups() throws Exception {
+    ClusterLayout initial = new ClusterLayout("orders", 2, 5, 1);
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 2);
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "")) {
+      browser.waitForText("body", "2 of 2");
+
+      cluster.config.writeLayout(initial.withAddedGroups(1));
+      browser.waitForText("body", "2 of 3");
+
+      cluster.config.writeLayout(initial.withAddedGroups(1).withoutGroup(new GroupId(2)));
+      browser.waitForText("body", "2 of 2");
     }
   }
 

@@ -6,6 +6,7 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Role;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,22 @@ class RollingRestartTest {
     assertThat(result.restarted()).containsExactly(restarting.name);
     assertThat(Collections.frequency(observedNames, new MemberName("orders-0-0")))
         .isLessThan(pollCount);
+  }
+
+  @Test
+  void passesTheHookTheAddressAtTheTimeOfTheRestart() {
+    FakeProcess moving = cluster.getProcess("orders-0-4");
+    Address newAddress = new Address("127.0.0.9", 7000);
+    Map<MemberName, Address> hookAddresses = new HashMap<>();
+
+    runRestart(member -> {
+      hookAddresses.put(member.name(), member.listAddresses().getFirst());
+      moving.address = newAddress;
+      cluster.readAddresses().put(moving.name, newAddress);
+      restartAndAdmit(member);
+    });
+
+    assertThat(hookAddresses).containsEntry(moving.name, newAddress);
   }
 
   private void restartAndAdmit(MemberStatus member) {

@@ -72,6 +72,34 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void listsTheAddressOfTheVoterBeforeThatOfItsWaitingReplacement() {
+    FakeProcess voter = cluster.getProcess("orders-0-1");
+    GroupView view = cluster.client.observeGroup(GROUP);
+    Address replacementAddress = new Address("127.0.0.9", 7000);
+    var waiting =
+        new ProcessStatus(
+            voter.name,
+            ProcessStatus.State.WAITING_FOR_LOCK,
+            "",
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            null);
+    List<Observation> observations =
+        Stream.concat(
+                Stream.of(Observation.ofStatus(replacementAddress, waiting)),
+                view.observations().stream())
+            .toList();
+
+    GroupStatus status = GroupAnalysis.analyze(new GroupView(GROUP, view.layout(), observations));
+
+    assertThat(status.findMember(voter.name).orElseThrow().listAddresses())
+        .containsExactly(voter.address, replacementAddress);
+  }
+
+  @Test
   void reportKeepsTheFieldNameOfTheFirstRelease() {
     Observation observation =
         cluster.observe(new MemberName("orders-0-0"), cluster.getProcess("orders-0-0").address);

@@ -2,6 +2,7 @@ package io.rejoindb.cli.backup;
 
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.RereadValue;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.transport.Channels;
@@ -16,7 +17,6 @@ import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,13 +43,13 @@ final class PeerClient implements AutoCloseable {
     // The handshake needs a name and an address. Nothing connects back on an image connection.
     ProcessInfo self =
         new ProcessInfo(new MemberName("backup"), UUID.randomUUID(), new Address("localhost", 1));
-    List<String> secrets = config.getSecrets().readClusterSecrets();
+    var secrets = new RereadValue<>(config.getSecrets()::readClusterSecrets);
     Credentials credentials =
         new Credentials(
             config.getClusterId(),
             config.getLayout().getDimensions(),
             self,
-            () -> secrets,
+            secrets::readValue,
             new SecureRandom());
     TransportSecurity security = TransportSecurity.createOutboundOnly(config);
     return new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);

@@ -351,6 +351,7 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   @Override
   public void checkpoint(String directory) throws IOException {
+    CurrentFileVerifier.verifyFile(Path.of(database.getName()));
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
       checkpoint.createCheckpoint(pathResolver.apply(directory).toString());
     } catch (RocksDBException failure) {

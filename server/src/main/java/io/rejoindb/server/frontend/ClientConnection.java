@@ -193,8 +193,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
       evict();
+    } else if (client.isPasswordRevoked()) {
+      closeWithErrors(); // It was between two loops when its password was removed.
     } else {
       updateLoopAssignment();
+    }
+  }
+
+  void closeIfRevoked() {
+    if (client.isPasswordRevoked()) {
+      closeWithErrors();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.records.serving.RequestSequence;
 import io.rejoindb.records.serving.SessionCheck;
 import io.rejoindb.resp.RespVersion;
@@ -23,6 +24,9 @@ final class ClientState {
 
   /** Null until the connection has authenticated, if that is required. */
   @Nullable AccessRole role;
+
+  /** The line of {@code password-hashes} that gave the connection its role, if one did. */
+  PasswordHashes.@Nullable Entry passwordEntry;
 
   String name = "";
   String libraryName = "";
@@ -60,9 +64,15 @@ final class ClientState {
     sequence.setIndependentWrites(false);
     version = RespVersion.RESP2;
     role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
+    passwordEntry = null;
     name = "";
     followsStandby = false;
     sessionCheck.resetCheck(null, null);
+  }
+
+  boolean isPasswordRevoked() {
+    return passwordEntry != null
+        && !context.authenticator().passwordHashes().get().contains(passwordEntry);
   }
 
   void recordCommand(int commandIndex, long nowNanos) {

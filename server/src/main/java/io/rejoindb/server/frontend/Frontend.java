@@ -210,6 +210,11 @@ public final class Frontend {
     return drained;
   }
 
+  /** Closes the connections whose password has been removed. Any thread may call it. */
+  public void closeRevokedConnections() {
+    coreLoop.execute(() -> loops.executeForEach(ClientConnection::closeIfRevoked));
+  }
+
   public RequestMirror getMirror() {
     return context.mirror();
   }

@@ -1,6 +1,6 @@
 package io.rejoindb.server.frontend;
 
-import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import io.rejoindb.server.frontend.LocalCommand.Kind;
@@ -85,10 +85,13 @@ final class HandshakeCommands {
   }
 
   private static boolean authenticate(ClientState client, String userName, byte[] password) {
-    Optional<AccessRole> role =
-        client.context.authenticator().passwordHashes().get().authenticate(userName, password);
-    role.ifPresent(value -> client.role = value);
-    return role.isPresent();
+    Optional<PasswordHashes.Entry> entry =
+        client.context.authenticator().passwordHashes().get().findEntry(userName, password);
+    entry.ifPresent(accepted -> {
+      client.role = accepted.role();
+      client.passwordEntry = accepted;
+    });
+    return entry.isPresent();
   }
 
   private static Reply describeServer(ClientState client) {

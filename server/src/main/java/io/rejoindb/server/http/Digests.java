@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.store.DigestStatus;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ final class Digests {
   private Digests() {}
 
   /** Reports the digest at the marker at {@code index}; if that is null, appends a new marker. */
-  static DigestReport requestDigest(@Nullable RecordService records, @Nullable LogIndex index) {
+  static DigestReport requestDigest(
+      @Nullable RecordService records, MetricSources parts, @Nullable LogIndex index) {
     if (records == null) {
       throw new IllegalArgumentException("a witness has no records");
     }
@@ -30,10 +32,27 @@ final class Digests {
     return switch (records.findDigest(index)) {
       case DigestStatus.Pending _ -> DigestReport.ofPending(index);
       case DigestStatus.Computed(String digest, long rowCount) ->
-          new DigestReport(DigestReport.State.COMPUTED, index, digest, rowCount);
+          confirmFromFiles(
+              parts, new DigestReport(DigestReport.State.COMPUTED, index, digest, rowCount));
       case DigestStatus.Unavailable _ ->
           DigestReport.ofUnavailable(
               index, "it has no state at this index: it restarted, was rebuilt or is refused");
     };
+  }
+
+  /** A digest may come from caches, and covers neither the log nor the store's metadata. */
+  private static DigestReport confirmFromFiles(MetricSources parts, DigestReport computed) {
+    CompletableFuture<Boolean> isIntact =
+        parts
+            .findVolumeVerifier()
+            .map(verifier -> verifier.verifyFiles(computed.index()))
+            .orElseGet(() -> CompletableFuture.completedFuture(false));
+    if (!isIntact.isDone()) {
+      return DigestReport.ofPending(computed.index());
+    }
+    return isIntact.join()
+        ? computed
+        : DigestReport.ofUnavailable(
+            computed.index(), "its files are corrupt or could not be verified; see its log");
   }
 }

@@ -96,7 +96,8 @@ final class HttpRouter {
               AccessRole.ADMINISTRATOR,
               () ->
                   HttpResult.ofJson(
-                      Digests.requestDigest(node.findRecordService(), call.findIndex())));
+                      Digests.requestDigest(
+                          node.findRecordService(), metricSources, call.findIndex())));
       case Endpoints.METRICS ->
           Metrics.format(inspector.getStatus(), startTime, node.getConnector(), metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");

@@ -6,6 +6,7 @@ import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
+import io.rejoindb.server.volume.VolumeVerifier;
 import java.util.Optional;
 
 /** The counters of a process's parts. A part that does not exist at present gives nothing. */
@@ -29,6 +30,10 @@ public interface MetricSources {
   }
 
   default Optional<TransferProgress> findTransferProgress() {
+    return Optional.empty();
+  }
+
+  default Optional<VolumeVerifier> findVolumeVerifier() {
     return Optional.empty();
   }
 

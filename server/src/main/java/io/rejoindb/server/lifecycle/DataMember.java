@@ -48,6 +48,7 @@ import io.rejoindb.server.volume.LogServer;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;
+import io.rejoindb.server.volume.VolumeVerifier;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -207,6 +208,11 @@ final class DataMember implements Member {
   }
 
   @Override
+  public Optional<VolumeVerifier> findVolumeVerifier() {
+    return Optional.ofNullable(latestStorage).map(ThreadedReplicaStorage::getVerifier);
+  }
+
+  @Override
   public Optional<FrontendMetrics> findFrontendMetrics() {
     return Optional.of(frontend.getMetrics());
   }
@@ -234,6 +240,11 @@ final class DataMember implements Member {
   @Override
   public Optional<TransferProgress> findTransferProgress() {
     return Optional.ofNullable(latestStorage).map(ThreadedReplicaStorage::getTransferProgress);
+  }
+
+  @Override
+  public void onPasswordsChanged() {
+    frontend.closeRevokedConnections();
   }
 
   @Override

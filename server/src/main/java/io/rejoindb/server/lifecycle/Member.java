@@ -31,6 +31,9 @@ interface Member extends MetricSources {
 
   default void onAddressesChanged() {}
 
+  /** Called after {@code password-hashes} has changed. */
+  default void onPasswordsChanged() {}
+
   /**
    * Answers what is in flight, and redirects clients until they have left or the timeout ends. Only
    * the first call has an effect.

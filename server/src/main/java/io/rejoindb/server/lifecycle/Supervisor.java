@@ -49,11 +49,17 @@ final class Supervisor {
             new FileReloader(
                 node,
                 node.getSecrets()::reloadClusterSecrets,
-                () -> node.logEvent(LifecycleEvent.SECRETS_RELOADED, "cluster.secret")),
+                () -> {
+                  node.getConnector().closeRevokedConnections();
+                  node.logEvent(LifecycleEvent.SECRETS_RELOADED, "cluster.secret");
+                }),
             new FileReloader(
                 node,
                 node.getSecrets()::reloadPasswordHashes,
-                () -> node.logEvent(LifecycleEvent.SECRETS_RELOADED, "password-hashes")),
+                () -> {
+                  member.onPasswordsChanged();
+                  node.logEvent(LifecycleEvent.SECRETS_RELOADED, "password-hashes");
+                }),
             new FileReloader(
                 node,
                 node.getSecurity()::reload,

@@ -6,8 +6,9 @@ import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.model.ClusterId;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -79,10 +80,14 @@ public final class Credentials {
     return new UUID(Long.MIN_VALUE | (prefix << 16) | random.nextInt(1 << 16), random.nextLong());
   }
 
-  /** Returns a proof under each secret, in their order, for one direction of one connection. */
-  List<byte[]> computeProofs(
+  boolean acceptsSecret(String secret) {
+    return secrets.get().contains(secret);
+  }
+
+  /** Returns a proof for each secret, in their order, for one direction of one connection. */
+  SequencedMap<String, byte[]> computeProofs(
       boolean senderInitiated, byte[] senderHello, byte[] receiverHello, byte[] channelBinding) {
-    List<byte[]> proofs = new ArrayList<>();
+    SequencedMap<String, byte[]> proofs = new LinkedHashMap<>();
     for (String secret : secrets.get()) {
       Mac mac = createMac(secret.getBytes(UTF_8));
       mac.update((byte) channelBinding.length);
@@ -91,7 +96,7 @@ public final class Credentials {
       mac.update((byte) (senderHello.length >> 8));
       mac.update((byte) senderHello.length);
       mac.update(senderHello);
-      proofs.add(mac.doFinal(receiverHello));
+      proofs.put(secret, mac.doFinal(receiverHello));
     }
     return proofs;
   }

@@ -13,7 +13,7 @@ import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.List;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static final AttributeKey<Result> RESULT = AttributeKey.valueOf(Handshake.class, "result");
+
+  /** The cluster secret with which the other end proved itself. */
+  static final AttributeKey<String> REMOTE_SECRET = AttributeKey.valueOf(Handshake.class, "secret");
 
   /** What the handshake proved. Both ends have the same random {@code connectionId}. */
   record Result(Purpose purpose, ProcessInfo remote, UUID connectionId, PeerProtocol protocol) {}
@@ -103,7 +106,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (sent == null) {
       sendHello(context, hello.purpose(), hello.sender().name());
     } else {
-      send(context, computeProofs(context, true, sent, received).getFirst());
+      send(context, computeProofs(context, true, sent, received).firstEntry().getValue());
     }
   }
 
@@ -129,16 +132,18 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       throws IOException {
     boolean initiator = request != null;
     byte[] actualProof = ByteBufUtil.getBytes(proof);
-    if (computeProofs(context, !initiator, remote, local).stream()
-        .noneMatch(expected -> MessageDigest.isEqual(expected, actualProof))) {
-      throw new HandshakeException(Rejection.INVALID_PROOF);
-    }
+    String remoteSecret =
+        computeProofs(context, !initiator, remote, local).entrySet().stream()
+            .filter(expected -> MessageDigest.isEqual(expected.getValue(), actualProof))
+            .findFirst()
+            .orElseThrow(() -> new HandshakeException(Rejection.INVALID_PROOF))
+            .getKey();
     ClusterDimensions remoteDimensions = remote.hello().dimensions();
     if (remoteDimensions != null && !remoteDimensions.equals(credentials.getDimensions())) {
       throw new HandshakeException(Rejection.OTHER_LAYOUT);
     }
     if (!initiator) {
-      send(context, computeProofs(context, false, local, remote).getFirst());
+      send(context, computeProofs(context, false, local, remote).firstEntry().getValue());
     }
     UUID connectionId = (initiator ? local : remote).hello().nonce();
     Result result =
@@ -148,6 +153,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             connectionId,
             remote.hello().maxProtocol());
     context.channel().attr(RESULT).set(result);
+    context.channel().attr(REMOTE_SECRET).set(remoteSecret);
     context
         .pipeline()
         .get(FrameDecoder.class)
@@ -156,7 +162,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     completion.complete(result);
   }
 
-  private List<byte[]> computeProofs(
+  private SequencedMap<String, byte[]> computeProofs(
       ChannelHandlerContext context, boolean senderInitiated, Greeting sender, Greeting receiver)
       throws IOException {
     byte[] channelBinding = security.getChannelBinding(context.channel());

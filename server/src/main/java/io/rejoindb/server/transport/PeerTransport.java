@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +47,7 @@ public final class PeerTransport implements PeerConnector {
       new HostResolver((name, _) -> UncachedDns.lookUpHost(name), Duration.ZERO);
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
+  private final Set<Channel> authenticatedChannels = ConcurrentHashMap.newKeySet();
   private final AtomicIntegerArray connectionCounts =
       new AtomicIntegerArray(Purpose.values().length);
 
@@ -81,6 +83,16 @@ public final class PeerTransport implements PeerConnector {
   /** Returns the number of open, authenticated connections for {@code purpose}. */
   public int getConnectionCount(Purpose purpose) {
     return connectionCounts.get(purpose.ordinal());
+  }
+
+  /** Closes the connections whose other end used a cluster secret that has been removed. */
+  public void closeRevokedConnections() {
+    // On the event loop, it follows every handshake that still accepted that secret.
+    eventLoop.execute(() ->
+        authenticatedChannels.stream()
+            .filter(
+                channel -> !credentials.acceptsSecret(channel.attr(Handshake.REMOTE_SECRET).get()))
+            .forEach(Channel::close));
   }
 
   /** Returns the listener for the peer port, not yet bound. */
@@ -205,6 +217,12 @@ public final class PeerTransport implements PeerConnector {
 
   private void countConnection(Channel channel, Purpose purpose) {
     connectionCounts.incrementAndGet(purpose.ordinal());
-    channel.closeFuture().addListener(_ -> connectionCounts.decrementAndGet(purpose.ordinal()));
+    authenticatedChannels.add(channel);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          connectionCounts.decrementAndGet(purpose.ordinal());
+          authenticatedChannels.remove(channel);
+        });
   }
 }

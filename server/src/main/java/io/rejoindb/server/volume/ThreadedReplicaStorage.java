@@ -41,6 +41,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final MergingWorker applier;
   private final ImageDownloader downloader;
   private final ImageServer imageServer;
+  private final VolumeVerifier verifier;
 
   /** Odd while an image is being installed. Written on the core's thread only. */
   private final AtomicLong installPhase = new AtomicLong();
@@ -71,6 +72,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.reportedBase = volume.getLogSummary().base();
     this.downloader = new ImageDownloader(volume, supervisor, imageConnector);
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
+    this.verifier = new VolumeVerifier(volume, supervisor);
     this.writer =
         new MergingWorker(
             "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace);
@@ -88,6 +90,10 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   /** Returns the server of this volume's images, which is closed with this storage. */
   public ImageServer getImageServer() {
     return imageServer;
+  }
+
+  public VolumeVerifier getVerifier() {
+    return verifier;
   }
 
   public StorageMetrics getMetrics() {
@@ -220,6 +226,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     applier.close();
     downloader.close();
     imageServer.close();
+    verifier.close();
     reader.close();
     maintainer.close();
   }

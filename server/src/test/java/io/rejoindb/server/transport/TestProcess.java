@@ -41,7 +41,7 @@ public final class TestProcess implements AutoCloseable {
     this(options, address, DIMENSIONS);
   }
 
-  TestProcess(Options options, Address address, ClusterDimensions dimensions) {
+  public TestProcess(Options options, Address address, ClusterDimensions dimensions) {
     ProcessInfo self = new ProcessInfo(new MemberName(options.name()), UUID.randomUUID(), address);
     Credentials credentials =
         new Credentials(

@@ -144,6 +144,22 @@ public final class VolumeRoot {
     }
   }
 
+  /** Saves the identity again if a copy has been damaged since. Any thread may call it. */
+  public synchronized void repairIdentity() throws IOException {
+    List<String> damagedNames;
+    try {
+      IdentityFiles stored = IdentityFiles.read(disk);
+      damagedNames = stored == null ? IdentityFiles.COPY_NAMES : stored.getDamagedNames();
+    } catch (VolumeRefusedException _) {
+      damagedNames = IdentityFiles.COPY_NAMES;
+    }
+    if (!damagedNames.isEmpty()) {
+      LOGGER.warn("Repairing {} from the identity in memory", damagedNames);
+      save(identity);
+      disk.syncDirectory(Disk.ROOT);
+    }
+  }
+
   /** Atomically makes the staging directory, which is durable, the data directory. */
   public void switchToStagedData() throws IOException {
     checkInvariant(

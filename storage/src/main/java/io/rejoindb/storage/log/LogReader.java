@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The read side of a log. Reads take no lock, and may race with appends and compaction. */
@@ -76,7 +77,7 @@ public sealed class LogReader permits Log {
       try {
         remainingBytes = readSegment(segment, next, segmentEnd, remainingBytes, entries);
       } catch (CorruptDataException | NoSuchFileException | EOFException unreadable) {
-        if (!closed && layout.segments().contains(segment)) {
+        if (isInLog(segment)) {
           throw new CorruptDataException(
               "cannot read log entry " + next + ": " + unreadable.getMessage(), unreadable);
         }
@@ -85,6 +86,44 @@ public sealed class LogReader permits Log {
       next = segmentEnd.next();
     }
     return entries;
+  }
+
+  /** Reads every batch that belongs to the log, until {@code isCancelled}. */
+  public void verifySegments(BooleanSupplier isCancelled) throws IOException {
+    LogLayout snapshot = layout;
+    for (int i = 0; i < snapshot.segments().size() && !isCancelled.getAsBoolean(); i++) {
+      Segment segment = snapshot.segments().get(i);
+      try {
+        verifySegment(segment, snapshot.getLastIndex(i));
+      } catch (CorruptDataException | NoSuchFileException | EOFException unreadable) {
+        if (isInLog(segment)) {
+          throw new CorruptDataException(
+              "cannot read a log segment: " + unreadable.getMessage(), unreadable);
+        }
+      }
+    }
+  }
+
+  private void verifySegment(Segment segment, LogIndex lastIndex) throws IOException {
+    try (SegmentReader reader = new SegmentReader(disk, directory, segment.id(), options, 0)) {
+      if (reader.getSizeBytes() < segment.sizeBytes()) {
+        throw reader.describeCorruption("the file was cut to " + reader.getSizeBytes() + " bytes");
+      }
+      LogIndex verifiedIndex = segment.firstIndex().previous();
+      do {
+        Batch batch = reader.readBatch();
+        if (batch == null) {
+          throw reader.describeCorruption("no intact batch follows entry " + verifiedIndex);
+        }
+        if (!batch.entries().isEmpty()) {
+          verifiedIndex = batch.entries().getLast().index();
+        }
+      } while (lastIndex.isAfter(verifiedIndex));
+    }
+  }
+
+  private boolean isInLog(Segment segment) {
+    return !closed && layout.segments().contains(segment);
   }
 
   /** Passes every entry from {@code firstIndex} on to {@code visitor}. Not during compaction. */

@@ -1,0 +1,57 @@
+package io.rejoindb.server.volume;
+
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.image.ImageUnavailableException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+
+/** Reads a volume's files for {@code verify}, in the background. Thread-safe. */
+public final class VolumeVerifier {
+  private final Volume volume;
+  private final StorageSupervisor supervisor;
+  private final ExecutorService executor = BackgroundThreads.createExecutor("volume-verifier", 1);
+  private LogIndex latestMarkerIndex = LogIndex.ZERO;
+  private CompletableFuture<Boolean> latestResult = CompletableFuture.completedFuture(false);
+
+  VolumeVerifier(Volume volume, StorageSupervisor supervisor) {
+    this.volume = volume;
+    this.supervisor = supervisor;
+  }
+
+  /**
+   * Starts a verification, unless one has started since the marker at {@code markerIndex} was
+   * applied. The result is whether all files were read and are intact. Corruption also stops the
+   * storage, as in any other read.
+   */
+  public synchronized CompletableFuture<Boolean> verifyFiles(LogIndex markerIndex) {
+    if (markerIndex.isAfter(latestMarkerIndex)) {
+      latestMarkerIndex = markerIndex;
+      latestResult =
+          supervisor.isStopped()
+              ? CompletableFuture.completedFuture(false)
+              : CompletableFuture.supplyAsync(this::readFiles, executor);
+    }
+    return latestResult;
+  }
+
+  /** Waits for the file that is being read. The storage has stopped. */
+  void close() {
+    executor.close();
+  }
+
+  private boolean readFiles() {
+    try {
+      if (!supervisor.isStopped()) {
+        volume.verifyFiles(supervisor::isStopped);
+      }
+    } catch (DiskFullException | ImageUnavailableException _) {
+      return false;
+    } catch (IOException | RuntimeException | Error failure) {
+      supervisor.fail(failure);
+    }
+    return !supervisor.isStopped();
+  }
+}
