@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
@@ -39,11 +40,20 @@ final class ClaimSlotsCommand implements Callable<Integer> {
       names = "--lost-group",
       paramLabel = "ID",
       description =
-          "Do not ask this group. It must never serve again, except after force-recover or a restore. Repeatable.")
+          "Do not wait for this group. It must never serve again, except after force-recover or a restore. Repeatable.")
   List<GroupId> lostGroups = new ArrayList<>();
+
+  @Option(
+      names = "--resolve-disputes",
+      description =
+          "For slots that another group owns too: DELETE this group's copy, or keep it if the other is a --lost-group.")
+  boolean resolveDisputes;
 
   @Override
   public Integer call() {
+    if (resolveDisputes && !orphanedSlots.isEmpty()) {
+      throw new ConfigException("--resolve-disputes cannot be combined with --orphaned-slots");
+    }
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
     // A leader with an outdated group-changes file still waits for a removed group.
@@ -54,7 +64,10 @@ final class ClaimSlotsCommand implements Callable<Integer> {
             .filter(lost -> !client.getConfig().getLayout().isRemoved(lost))
             .toList());
     RequestResult result =
-        SlotClaims.sendClaim(client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
+        resolveDisputes
+            ? SlotClaims.sendResolution(client, group, new AdminAction.ResolveDisputes(lostGroups))
+            : SlotClaims.sendClaim(
+                client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
     if (!result.accepted()) {
       throw new AdminException(result.detail());
     }

@@ -1,6 +1,7 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.Settings;
@@ -25,7 +26,9 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Show every group, and not only the worst.")
   boolean showAll;
 
-  @Option(names = "--check", description = "Exit with 1 unless every group is fully healthy.")
+  @Option(
+      names = "--check",
+      description = "Exit with 1 unless every group is fully healthy, and each slot has one owner.")
   boolean check;
 
   @Override
@@ -41,6 +44,9 @@ final class StatusCommand implements Callable<Integer> {
                 status, cluster.configOption.file.toString(), showAll || !groups.isEmpty())
             + StatusText.formatTokenWindowAdvice(
                 status, client.getConfig().get(Settings.TOKEN_WINDOW)));
+    if (check && status.isHealthy() && groups.isEmpty()) {
+      SlotClaims.requireExactCoverage(client);
+    }
     return check && !status.isHealthy() ? 1 : 0;
   }
 }

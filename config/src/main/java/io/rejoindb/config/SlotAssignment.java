@@ -18,6 +18,14 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
     return (Math.ceilDiv(highestKnownEpoch, ADOPTION_EPOCH_STEP) + 1) * ADOPTION_EPOCH_STEP;
   }
 
+  /**
+   * Returns whether {@code claim-slots} has replaced the owner at {@code epoch} by the one at
+   * {@code otherEpoch}. If both follow an adoption, they may not have known of each other.
+   */
+  public static boolean isSupersededByAdoption(long epoch, long otherEpoch) {
+    return epoch < ADOPTION_EPOCH_STEP && otherEpoch >= ADOPTION_EPOCH_STEP;
+  }
+
   /** Returns whether {@code claim-slots} assigned the range, which no group then has released. */
   public boolean isAdopted() {
     return epoch > 0 && epoch % ADOPTION_EPOCH_STEP == 0;

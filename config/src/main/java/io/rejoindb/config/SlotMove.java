@@ -9,7 +9,7 @@ import java.util.UUID;
  *
  * @param peer the other group: the source in an import, and otherwise the target
  * @param sourceHistory the source's history when the move began
- * @param epoch the ownership epoch that the slots get
+ * @param epoch the ownership epoch that the slots get; if {@link #isYielded}, the one that they had
  * @param freezeNumber counts the source's freezes; at the target, the one that it is ready for
  */
 public record SlotMove(
@@ -62,5 +62,18 @@ public record SlotMove(
   /** Returns whether this group is the source, and may still release the slots or abort. */
   public boolean isUndecided() {
     return step == Step.EXPORTING || step == Step.FROZEN;
+  }
+
+  /** Returns whether a confirmation released the slots, without copying their rows to the peer. */
+  public boolean isYielded() {
+    return step == Step.RELEASED && freezeNumber == 0;
+  }
+
+  /**
+   * Returns whether the complete rows of this move are more recent than those of {@code other}. The
+   * rows that an owner has written in an epoch follow those that were copied to it for that epoch.
+   */
+  public boolean hasNewerRowsThan(SlotMove other) {
+    return epoch != other.epoch ? epoch > other.epoch : isYielded() && !other.isYielded();
   }
 }

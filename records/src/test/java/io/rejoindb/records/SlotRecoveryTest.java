@@ -8,6 +8,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.records.store.RowFamily;
@@ -174,13 +175,15 @@ class SlotRecoveryTest {
     cluster.runFor(Duration.ofSeconds(6));
     assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
 
+    cluster.isolateGroups(source);
     assertThat(third.claimSlots(SLOTS, source.id).accepted()).isTrue();
+    cluster.isolateGroups();
     cluster.finishMoves();
     assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
   }
 
   @Test
-  void targetDropsADelayedImportOfSlotsThatTheSourceHasPartlyAdopted() {
+  void targetRefusesADelayedImportOfSlotsThatTheSourceHasPartlyAdopted() {
     SlotSet adoptedSlots = SteppedCluster.getSlotOfTag("s");
     int emptyEntryCount = target.replica.log.size();
     List<MoveRequest> imports = new ArrayList<>();
@@ -197,9 +200,9 @@ class SlotRecoveryTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(source.claimSlots(adoptedSlots).accepted()).isTrue();
 
-    target.mover.handleRequest(imports.getLast(), _ -> {});
-    cluster.runUntil(() -> !target.getOwnership().moves().isEmpty());
-    cluster.runFor(Duration.ofSeconds(6));
+    MoveReply reply =
+        cluster.awaitResult(callback -> target.mover.handleRequest(imports.getLast(), callback));
+    assertThat(reply).isEqualTo(MoveReply.Status.UNAVAILABLE);
     assertThat(target.getOwnership().moves()).isEmpty();
     assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
     assertThat(source.call("GET {t}")).isEqualTo("old");
@@ -234,6 +237,7 @@ class SlotRecoveryTest {
   void recoveredSourceDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
     SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
     cluster.startMoveAndHold(SLOTS.union(remainingSlots), MoveRequest.Acquire.class::isInstance);
+    cluster.isHeld = message -> !message.target().equals(third.id);
     assertThat(target.claimSlots(SLOTS, source.id).accepted()).isTrue();
     target.call("SET {t} new");
 
@@ -288,7 +292,7 @@ class SlotRecoveryTest {
 
     cluster.isHeld = _ -> false;
     cluster.runUntil(() -> !results.isEmpty());
-    assertRefused(results.getFirst(), "owns or is moving some of slots");
+    assertRefused(results.getFirst(), "group 2 owns or claims slots");
   }
 
   @Test

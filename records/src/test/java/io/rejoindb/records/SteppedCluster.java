@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -10,6 +11,7 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
@@ -27,7 +29,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -36,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Groups of one {@link SteppedReplica} each, and the messages between them. Group 0 starts with all
@@ -52,6 +57,7 @@ final class SteppedCluster {
    */
   double faultRate;
 
+  private final Map<GroupId, List<SlotClaim>> hintsByGroup = new TreeMap<>();
   private final long maxLoopWorkBytes;
   private final List<Message> duplicates = new ArrayList<>();
 
@@ -63,6 +69,10 @@ final class SteppedCluster {
     SteppedReplica replica;
     SlotMover mover;
     long availableBytes = 1L << 40;
+    final List<GroupId> removedGroups = new ArrayList<>();
+
+    /** The limit in an outdated configuration, or 0 for the current one. */
+    int configuredGroupIdLimit;
 
     Group(int number) {
       id = new GroupId(number);
@@ -80,11 +90,20 @@ final class SteppedCluster {
 
     /** Starts a new history from the first {@code entryCount} entries. */
     void forceRecover(int entryCount) {
+      startHistory(entryCount, replica.history.createSuccessor(HistoryId.draw(random)));
+    }
+
+    /** Starts as from a backup of the first {@code entryCount} entries. */
+    void restoreBackup(int entryCount) {
+      startHistory(entryCount, History.createRestored(1, random));
+    }
+
+    private void startHistory(int entryCount, History history) {
       SteppedReplica lost = replica;
       startReplica(GroupFormat.LATEST);
       replica.service.stopServing();
       replica.log.addAll(lost.log.subList(0, entryCount));
-      replica.history = lost.history.createSuccessor(HistoryId.draw(random));
+      replica.history = history;
       replica.loop.advanceTime(Duration.ofNanos(lost.loop.getNanos()));
       replica.restartSession();
     }
@@ -129,8 +148,34 @@ final class SteppedCluster {
     }
 
     @Override
-    public List<GroupId> listGroups() {
-      return groups.stream().map(group -> group.id).toList();
+    public int getGroupIdLimit() {
+      return configuredGroupIdLimit > 0 ? configuredGroupIdLimit : groups.size();
+    }
+
+    @Override
+    public void raiseGroupIdLimit(int limit) {
+      configuredGroupIdLimit = Math.max(getGroupIdLimit(), limit);
+    }
+
+    @Override
+    public boolean isRemoved(GroupId group) {
+      return removedGroups.contains(group);
+    }
+
+    @Override
+    public List<SlotClaim> listOwnerHints() {
+      return hintsByGroup.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Spreads the owned ranges as gossip would. They stay until the next call. */
+    void publishHints() {
+      hintsByGroup.put(
+          id,
+          getOwnership().assignments().stream()
+              .filter(assignment -> assignment.isOwned() && assignment.epoch() > 0)
+              .map(assignment -> new SlotClaim(assignment.slots(), id, assignment.epoch()))
+              .toList());
+      groups.forEach(group -> group.mover.onHintsChanged());
     }
 
     @Override
@@ -179,6 +224,16 @@ final class SteppedCluster {
     runUntil(() -> messages.stream().anyMatch(isHeld));
     groups.forEach(group -> group.replica.runUntilIdle());
     return moveId;
+  }
+
+  /** Makes {@code silentGroups} the only ones that send and receive no requests. */
+  void isolateGroups(Group... silentGroups) {
+    List<GroupId> ids = Stream.of(silentGroups).map(group -> group.id).toList();
+    isHeld =
+        message ->
+            ids.contains(message.target)
+                || (message.request instanceof MoveRequest.Survey(var sender)
+                    && ids.contains(sender.group()));
   }
 
   void finishMoves() {

@@ -62,7 +62,8 @@ public final class ForcedRecovery {
     try {
       for (GroupId group : groups) {
         progress.accept("Recovering group " + group);
-        outcomes.add(new Outcome(group, recoverGroup(group, new Poller(groupTimeout, progress))));
+        outcomes.add(
+            new Outcome(group, recoverGroup(group, groups, new Poller(groupTimeout, progress))));
       }
       return outcomes;
     } catch (AdminException failure) {
@@ -73,7 +74,7 @@ public final class ForcedRecovery {
     }
   }
 
-  private String recoverGroup(GroupId group, Poller poller) {
+  private String recoverGroup(GroupId group, List<GroupId> groups, Poller poller) {
     while (true) {
       GroupView view = client.observeGroup(group);
       ForcedRecoveryCheck check = new ForcedRecoveryCheck(view, lostMembers);
@@ -94,7 +95,7 @@ public final class ForcedRecovery {
         continue;
       }
       GroupView.Responder source = findBestLog(view);
-      SlotClaims.checkRecoverySource(client, group, source.observation());
+      RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
       RequestResult result =
           client.send(
               source.observation(),

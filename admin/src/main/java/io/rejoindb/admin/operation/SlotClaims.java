@@ -4,18 +4,14 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.protocol.AdminAction;
-import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
-import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotCoverage;
-import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import java.util.HashMap;
@@ -35,18 +31,11 @@ public final class SlotClaims {
     for (int round = 0; round < MAX_ROUND_COUNT && !lasting.isExact(); round++) {
       Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
       for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
-        Optional<ProcessStatus> status =
-            view.findLeader().map(leader -> leader.observation().status());
-        if (status.isEmpty()) {
+        Optional<SlotOwnership> ownership = view.findCurrentOwnership();
+        if (ownership.isEmpty()) {
           return Optional.empty();
         }
-        ownershipByGroup.put(
-            view.group(),
-            status
-                .map(ProcessStatus::slots)
-                .map(SlotsReport::ownership)
-                .orElseGet(() ->
-                    SlotOwnership.createInitial(view.layout().getInitialSlots(view.group()))));
+        ownershipByGroup.put(view.group(), ownership.get());
       }
       SlotCoverage current = SlotCoverage.compute(ownershipByGroup);
       lasting =
@@ -58,6 +47,18 @@ public final class SlotClaims {
     return Optional.of(lasting);
   }
 
+  /** Throws {@link AdminException} unless the leaders show that each slot has one owner. */
+  public static void requireExactCoverage(AdminClient client) {
+    SlotCoverage coverage =
+        checkCoverage(client)
+            .orElseThrow(() ->
+                new AdminException(
+                    "the owners of the slots are unknown until each group's leader has applied its log"));
+    if (!coverage.isExact()) {
+      throw new AdminException(describeProblems(coverage).strip());
+    }
+  }
+
   /** Returns a line for each problem of {@code coverage}. */
   public static String describeProblems(SlotCoverage coverage) {
     return (coverage.orphaned().isEmpty()
@@ -66,65 +67,24 @@ public final class SlotClaims {
                 .formatted(coverage.orphaned()))
         + (coverage.duplicated().isEmpty()
             ? ""
-            : "%nSlots %s are claimed by SEVERAL groups.".formatted(coverage.duplicated()));
-  }
-
-  /**
-   * Throws {@link AdminException} if {@code source} might serve moved slots, since its format
-   * cannot confirm them.
-   */
-  static void checkRecoverySource(AdminClient client, GroupId group, Observation source) {
-    if (source
-        .findConfiguration()
-        .map(ProcessConfiguration::activeFormat)
-        .filter(format -> format.isAtLeast(GroupFormat.SLOT_TAGS))
-        .isPresent()) {
-      return;
-    }
-    ClusterLayout layout = client.getConfig().getLayout();
-    SlotSet initialSlots = new SlotSet(layout.getInitialSlots(group));
-    List<GroupView> otherGroups =
-        client.observeGroups(
-            layout.getGroups().stream().filter(other -> !other.equals(group)).toList());
-    boolean hasMoved =
-        otherGroups.stream()
-            .flatMap(view -> view.observations().stream())
-            .flatMap(observation ->
-                Optional.ofNullable(observation.status()).map(ProcessStatus::slots).stream())
-            .anyMatch(report -> mayHaveReceivedSlots(report.ownership(), initialSlots));
-    if (hasMoved) {
-      throw new AdminException(
-          "the best log of group %s, that of %s, is older than format %s, and slots of the group have moved since; restore a backup, or give its slots to another group with claim-slots"
-              .formatted(group, source.name(), GroupFormat.SLOT_TAGS));
-    }
-    List<GroupId> silentGroups =
-        otherGroups.stream()
-            .filter(view ->
-                2
-                        * view.findDataObservations(
-                                member -> member.findCore(view.group()).isPresent())
-                            .size()
-                    <= layout.groupSize())
-            .map(GroupView::group)
-            .toList();
-    if (!silentGroups.isEmpty()) {
-      throw new AdminException(
-          "the best log of group %s is older than format %s, so only the other groups know whether its slots have moved; first start a majority of the replicas of group %s, on empty volumes if theirs are lost"
-              .formatted(group, GroupFormat.SLOT_TAGS, StatusText.formatNames(silentGroups)));
-    }
-  }
-
-  /** A complete import counts, because its release may be among the lost entries. */
-  private static boolean mayHaveReceivedSlots(SlotOwnership ownership, SlotSet slots) {
-    return ownership.getHighestEpoch(slots) > 0
-        || ownership.listMoves(slots).stream().anyMatch(move -> move.step() == SlotMove.Step.READY);
+            : "%nSlots %s are claimed by SEVERAL groups. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."
+                .formatted(coverage.duplicated()));
   }
 
   /** Sends {@code claim} to the leader of {@code group}, unless a lost group might yet serve. */
   public static RequestResult sendClaim(
       AdminClient client, GroupId group, AdminAction.ClaimSlots claim) {
-    List<GroupId> lostGroups =
-        claim.lostGroups().stream().filter(client.getConfig().getLayout()::hasGroup).toList();
+    return sendAction(client, group, claim, claim.lostGroups());
+  }
+
+  /** As {@link #sendClaim}. */
+  public static RequestResult sendResolution(
+      AdminClient client, GroupId group, AdminAction.ResolveDisputes resolution) {
+    return sendAction(client, group, resolution, resolution.lostGroups());
+  }
+
+  private static RequestResult sendAction(
+      AdminClient client, GroupId group, AdminAction action, List<GroupId> lostGroups) {
     for (GroupView view : client.observeGroups(lostGroups)) {
       List<Observation> runningReplicas =
           view.findDataObservations(replica -> replica.status() != null || replica.isRejected());
@@ -134,11 +94,17 @@ public final class SlotClaims {
                 .formatted(view.group(), runningReplicas.getFirst().name()));
       }
     }
-    return client
-        .observeGroup(group)
-        .findLeader()
-        .map(leader -> client.send(leader.observation(), group, claim))
-        .orElse(RequestResult.reject("group " + group + " has no leader"));
+    Observation leader =
+        client.observeGroup(group).findLeader().map(GroupView.Responder::observation).orElse(null);
+    if (leader == null) {
+      return RequestResult.reject("group " + group + " has no leader");
+    }
+    ClusterLayout layout = client.getConfig().getLayout();
+    if (layout.getGroupIdLimit() > layout.initialGroupCount()) {
+      // The leader's own file may lack a group that has the slots.
+      client.send(leader, group, new AdminAction.AnnounceGroups(layout.getGroupIdLimit()));
+    }
+    return client.send(leader, group, action);
   }
 
   /**

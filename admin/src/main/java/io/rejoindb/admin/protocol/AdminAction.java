@@ -2,6 +2,7 @@ package io.rejoindb.admin.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Settings;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.Replica;
@@ -12,6 +13,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
@@ -27,27 +29,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AdminAction {
   /** The action types by the last segment of their path. */
   Map<String, Class<? extends AdminAction>> TYPES_BY_NAME =
-      Map.of(
-          "install-plan",
-          InstallPlan.class,
-          "activate-plan",
-          ActivatePlan.class,
-          "declare-lost",
-          DeclareLost.class,
-          "force-recover",
-          ForceRecover.class,
-          "transfer-leadership",
-          TransferLeadership.class,
-          "replace-member",
-          ReplaceMember.class,
-          "update-group",
-          UpdateGroup.class,
-          "move-slots",
-          MoveSlots.class,
-          "abort-move",
-          AbortMove.class,
-          "claim-slots",
-          ClaimSlots.class);
+      Map.ofEntries(
+          Map.entry("install-plan", InstallPlan.class),
+          Map.entry("activate-plan", ActivatePlan.class),
+          Map.entry("declare-lost", DeclareLost.class),
+          Map.entry("force-recover", ForceRecover.class),
+          Map.entry("transfer-leadership", TransferLeadership.class),
+          Map.entry("replace-member", ReplaceMember.class),
+          Map.entry("update-group", UpdateGroup.class),
+          Map.entry("move-slots", MoveSlots.class),
+          Map.entry("abort-move", AbortMove.class),
+          Map.entry("claim-slots", ClaimSlots.class),
+          Map.entry("resolve-disputes", ResolveDisputes.class),
+          Map.entry("announce-groups", AnnounceGroups.class));
 
   /** Runs the action; only the core's thread may call this. */
   RequestResult applyTo(Replica replica);
@@ -172,12 +166,40 @@ public sealed interface AdminAction {
    * Compares this group's slots with those of the other groups. That confirms the slots of a new
    * history, and adopts {@code orphanedSlots}, which may be empty.
    *
-   * @param lostGroups are not asked; the administrator asserts that they serve nothing
+   * @param lostGroups need not answer; the administrator asserts that they serve nothing
    */
   record ClaimSlots(SlotSet orphanedSlots, List<GroupId> lostGroups) implements SlotAction {
     public ClaimSlots {
       requireNonNull(orphanedSlots, "orphaned_slots is missing");
       lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
+    }
+  }
+
+  /**
+   * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
+   * lostGroups} again.
+   */
+  record ResolveDisputes(List<GroupId> lostGroups) implements SlotAction {
+    public ResolveDisputes {
+      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
+    }
+  }
+
+  /** Tells any replica that the groups with an id below {@code groupIdLimit} were created. */
+  record AnnounceGroups(int groupIdLimit) implements SlotAction {
+    public AnnounceGroups {
+      if (groupIdLimit < 1 || groupIdLimit > ClusterLayout.SLOT_COUNT) {
+        throw new IllegalArgumentException(
+            "group_id_limit must be from 1 to %d, but is %d"
+                .formatted(ClusterLayout.SLOT_COUNT, groupIdLimit));
+      }
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.getStatus().report().kind() == MemberKind.DATA
+          ? RequestResult.accept("this member is a replica")
+          : RequestResult.reject("a witness has no slots");
     }
   }
 

@@ -8,7 +8,8 @@ import java.util.UUID;
 /**
  * One replica's applied slot ownership.
  *
- * @param isLeader whether the replica serves as its group's leader; only then is there any progress
+ * @param isLeader whether the replica serves as its group's leader, and has applied the entries of
+ *     all earlier leaders; only then is {@code ownership} current, and is there any progress
  */
 public record SlotsReport(
     GroupId group, boolean isLeader, SlotOwnership ownership, List<Progress> progress) {

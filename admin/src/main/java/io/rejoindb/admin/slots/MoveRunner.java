@@ -117,7 +117,9 @@ public final class MoveRunner {
     if (source
         .selectSlots(assignment -> move.target().equals(assignment.recipient()))
         .containsAll(move.slots())) {
-      return Optional.empty();
+      return hasAcquired(survey.getOwnership(move.target()), source, move)
+          ? Optional.empty()
+          : Optional.of("waiting for the target to own the slots");
     }
     if (!source.getOwnedSlots().containsAll(move.slots())) {
       throw new AdminException("another command has overtaken the move of " + move);
@@ -125,6 +127,15 @@ public final class MoveRunner {
     // The target may still be deleting its rows of an earlier move.
     boolean isTargetBusy = !survey.getOwnership(move.target()).listMoves(move.slots()).isEmpty();
     return Optional.of(isTargetBusy ? "waiting for the target" : startMove(survey, move));
+  }
+
+  /** Returns whether {@code target} has got the slots, and has not returned them since. */
+  private static boolean hasAcquired(SlotOwnership target, SlotOwnership source, PlannedMove move) {
+    return move.slots().toBits().stream()
+            .allMatch(slot -> target.getEpoch(slot) >= source.getEpoch(slot))
+        && !target
+            .selectSlots(assignment -> move.source().equals(assignment.recipient()))
+            .intersects(move.slots());
   }
 
   private String startMove(OwnershipSurvey survey, PlannedMove move) {

@@ -33,7 +33,7 @@ public final class OwnershipSurvey {
   private OwnershipSurvey(List<GroupView> groupViews) {
     for (GroupView view : groupViews) {
       views.put(view.group(), view);
-      if (view.findConfirmedCommitIndex().isPresent()) {
+      if (view.findCurrentOwnership().isPresent()) {
         checkFormat(view);
         reports.put(
             view.group(), requireNonNull(requireNonNull(getLeader(view.group()).status()).slots()));
@@ -42,7 +42,7 @@ public final class OwnershipSurvey {
   }
 
   /**
-   * Asks {@code groups}, and omits those without a leader that a majority confirms.
+   * Asks {@code groups}, and omits those without a {@link GroupView#findCurrentOwnership}.
    *
    * @throws AdminException if one has a format without moves
    */

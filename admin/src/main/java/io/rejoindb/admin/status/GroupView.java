@@ -114,6 +114,21 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .orElseGet(() -> SlotOwnership.createInitial(layout.getInitialSlots(group)));
   }
 
+  /**
+   * Returns the ownership of a leader that a majority confirms, and that has applied the entries of
+   * all earlier leaders. Any other replica may report an ownership that has since changed.
+   */
+  public Optional<SlotOwnership> findCurrentOwnership() {
+    return findLeader()
+        .filter(this::isConfirmedByMajority)
+        .map(leader -> leader.observation().status())
+        .filter(status -> status.slots() == null || status.slots().isLeader())
+        .map(status ->
+            status.slots() == null
+                ? SlotOwnership.createInitial(layout.getInitialSlots(group))
+                : status.slots().ownership());
+  }
+
   /** Returns the seats of the membership, or vacant seats from the layout if none is known. */
   public List<Seat> getSeats() {
     return findMembership()

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
-import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -40,6 +43,16 @@ class RecoveryOperationsTest {
     cluster = FakeCluster.createHealthy(directory, 3);
     cluster.loseQuorum(GROUP, "orders-0-2");
     cluster.loseQuorum(new GroupId(1), "orders-1-4");
+    ProcessConfiguration configuration =
+        new ProcessConfiguration(
+            GroupFormat.LATEST,
+            cluster.config.getLayout().getDimensions(),
+            1,
+            GroupFormat.LATEST,
+            null);
+    for (GroupId group : List.of(GROUP, new GroupId(1))) {
+      cluster.getProcesses(group).forEach(process -> process.configuration = configuration);
+    }
   }
 
   @Test
@@ -139,19 +152,53 @@ class RecoveryOperationsTest {
     UUID id = new UUID(0, 1);
     SlotMove completeImport =
         new SlotMove(id, slots, GROUP, new HistoryId(id), 1, SlotMove.Step.READY, 1);
-    Observation source = twoGroups.client.observeGroup(GROUP).observations().getFirst();
 
     for (SlotOwnership ownership :
         List.of(empty.withMove(completeImport), empty.assignSlots(slots, 1, null))) {
       twoGroups.getProcess("orders-1-0").slots =
           new SlotsReport(new GroupId(1), false, ownership, List.of());
-      assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
+      assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
           .hasMessageContaining("slots of the group have moved");
     }
 
     List.of("orders-1-0", "orders-1-1", "orders-1-2").forEach(twoGroups::stopProcess);
-    assertThatThrownBy(() -> SlotClaims.checkRecoverySource(twoGroups.client, GROUP, source))
-        .hasMessageContaining("start a majority of the replicas of group 1");
+    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
+        .hasMessageContaining("group 1 needs a leader first");
+  }
+
+  @Test
+  void forcesNoRecoveryFromAnEarlierFormatWhileAnotherGroupHasNoLeader(@TempDir Path otherDirectory)
+      throws IOException {
+    FakeCluster twoGroups = FakeCluster.createHealthy(otherDirectory, 2);
+    twoGroups.loseQuorum(new GroupId(1), "orders-1-4");
+
+    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
+        .hasMessageContaining("group 1 needs a leader first");
+    prepareSource(twoGroups, GROUP, new GroupId(1));
+  }
+
+  @Test
+  void forcesNoRecoveryFromAnEarlierFormatWithAnOutdatedConfiguration(@TempDir Path otherDirectory)
+      throws IOException {
+    FakeCluster twoGroups = FakeCluster.createHealthy(otherDirectory, 2);
+    twoGroups.slotUsage = new SlotUsageReport(9, List.of());
+
+    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
+        .hasMessageContaining("group-changes is outdated");
+  }
+
+  @Test
+  void announcesAddedGroupsToEveryReplicaBeforeAForcedRecovery(@TempDir Path otherDirectory)
+      throws IOException {
+    FakeCluster grown = FakeCluster.createHealthy(otherDirectory, 1);
+    grown.slotUsage = new SlotUsageReport(2, List.of());
+
+    prepareSource(grown, GROUP);
+
+    assertThat(grown.sentActions)
+        .extracting(FakeCluster.SentAction::action)
+        .hasSize(5)
+        .containsOnly(new AdminAction.AnnounceGroups(2));
   }
 
   @Test
@@ -196,5 +243,11 @@ class RecoveryOperationsTest {
   private List<LossDeclarer.Outcome> declareLost(String... names) {
     return new LossDeclarer(cluster.client)
         .declareLost(Stream.of(names).map(MemberName::new).toList());
+  }
+
+  private static void prepareSource(FakeCluster target, GroupId... recoveredGroups) {
+    GroupView view = target.client.observeGroup(GROUP);
+    RecoverySourceCheck.prepareSource(
+        target.client, view, view.observations().getFirst(), List.of(recoveredGroups));
   }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +118,7 @@ class SlotOperationsTest {
     assertThat(new MovePlanner(cluster.client, SlotOperationsTest::createPoller).listRunningMoves())
         .isEqualTo(moves)
         .hasSize(1);
+    assignAtTarget(1, null);
 
     runMoves(
         moves,
@@ -124,6 +126,39 @@ class SlotOperationsTest {
 
     assertThat(source.slots.ownership().ownsSlot(0)).isFalse();
     assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void doesNotTakeAnEarlierMoveForThePlannedOne() {
+    List<PlannedMove> moves = planMove(SLOTS, TARGET);
+    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, TARGET));
+    assignAtTarget(2, SOURCE);
+
+    assertThatThrownBy(() -> runMovesOnce(moves)).hasMessageContaining("waiting for the target");
+  }
+
+  @Test
+  void ignoresTheOwnershipOfALeaderThatHasNotAppliedItsLog() {
+    List<PlannedMove> moves = planMove(SLOTS, TARGET);
+    SlotOwnership released = source.slots.ownership().assignSlots(SLOTS, 1, TARGET);
+    source.slots = new SlotsReport(SOURCE, false, released, List.of());
+    assignAtTarget(1, null);
+
+    assertThatThrownBy(() -> runMovesOnce(moves)).hasMessageContaining("without a leader");
+  }
+
+  @Test
+  void coverageCheckFailsForSlotsWithNoOwnerOrTwo() {
+    SlotClaims.requireExactCoverage(cluster.client);
+
+    assignAtTarget(1, null);
+    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
+        .hasMessageContaining("0-9 are claimed by SEVERAL groups");
+
+    assignAtTarget(2, SOURCE);
+    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, TARGET));
+    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
+        .hasMessageContaining("0-9 have NO OWNER");
   }
 
   @Test
@@ -197,5 +232,16 @@ class SlotOperationsTest {
 
   private void setSourceOwnership(SlotOwnership ownership) {
     source.slots = new SlotsReport(SOURCE, true, ownership, List.of());
+  }
+
+  private void assignAtTarget(long epoch, @Nullable GroupId recipient) {
+    FakeProcess target = cluster.getProcess("orders-1-0");
+    SlotOwnership ownership = target.slots.ownership().assignSlots(SLOTS, epoch, recipient);
+    target.slots = new SlotsReport(TARGET, true, ownership, List.of());
+  }
+
+  private void runMovesOnce(List<PlannedMove> moves) {
+    new MoveRunner(cluster.client, 1, _ -> {})
+        .runMoves(moves, FakeCluster.createPoller(Duration.ZERO));
   }
 }

@@ -13,7 +13,6 @@ import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -144,13 +143,6 @@ public final class SlotRows {
   public static void raiseLastVersion(KeyspaceWriter target, long sourceLastVersion) {
     KeyspaceMetadata metadata = target.getMetadata();
     metadata.lastVersion = Math.max(metadata.lastVersion, sourceLastVersion);
-  }
-
-  /**
-   * Continues in the next range of {@link VersionEpochs}, apart from the versions of a lost owner.
-   */
-  public static void startVersionRange(KeyspaceWriter keyspace, UUID randomId) {
-    VersionEpochs.startRange(0, randomId, keyspace.getMetadata());
   }
 
   public static byte @Nullable [] readRow(KeyspaceWriter keyspace, RowKey key) {

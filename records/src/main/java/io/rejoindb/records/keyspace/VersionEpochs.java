@@ -23,6 +23,9 @@ public final class VersionEpochs {
 
   private static final long OFFSET_MASK = (1L << (EPOCH_SHIFT - 1)) - 1;
 
+  /** Four days of 200,000 writes per second. A range has room for some 300 adoptions. */
+  private static final long MIN_ADOPTION_GAP = 1L << 36;
+
   /** Holds the id of the history that last started a range. */
   private static final RowKey HISTORY_ROW =
       RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'h'));
@@ -51,6 +54,19 @@ public final class VersionEpochs {
   }
 
   /**
+   * Returns the version after which a group continues when it adopts slots. That is a random point
+   * in the second half of the range of {@code lastVersion}, above those at which a lost owner can
+   * have started in that range. An adoption thus uses no range of its own.
+   */
+  public static long computeAdoptionVersion(long lastVersion, UUID randomId) {
+    long secondHalfStart = ((long) getEpoch(lastVersion) << EPOCH_SHIFT) + OFFSET_MASK + 1;
+    long randomBits = randomId.getLeastSignificantBits();
+    return lastVersion < secondHalfStart
+        ? secondHalfStart + (randomBits & (OFFSET_MASK >>> 2))
+        : lastVersion + MIN_ADOPTION_GAP + Math.floorMod(randomBits, MIN_ADOPTION_GAP);
+  }
+
+  /**
    * Moves {@code metadata} to the versions of {@code history}, unless an earlier leader has.
    * Returns whether it did.
    */
@@ -70,7 +86,7 @@ public final class VersionEpochs {
     return true;
   }
 
-  static void startRange(int minEpoch, UUID id, KeyspaceMetadata metadata) {
+  private static void startRange(int minEpoch, UUID id, KeyspaceMetadata metadata) {
     long epoch = Math.max(minEpoch, getEpoch(metadata.lastVersion) + 1);
     long offset = id.getLeastSignificantBits() & OFFSET_MASK;
     metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;

@@ -27,6 +27,7 @@ final class Exporter implements CopyStream.Listener {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SURVEY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SURVEY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final MoveContext context;
   private final AtomicLong copiedBytes = new AtomicLong();
@@ -38,6 +39,7 @@ final class Exporter implements CopyStream.Listener {
   private LogIndex moveIndex;
 
   private @Nullable CopyStream stream;
+  private @Nullable GroupSurvey survey;
 
   /** Counts the calls of {@link #stop}, to invalidate earlier replies and timers. */
   private long attemptNumber;
@@ -115,6 +117,10 @@ final class Exporter implements CopyStream.Listener {
 
   void stop() {
     attemptNumber++;
+    if (survey != null) {
+      survey.cancel();
+      survey = null;
+    }
     if (stream != null) {
       stream.close();
       stream = null;
@@ -171,7 +177,9 @@ final class Exporter implements CopyStream.Listener {
   private void contactTarget() {
     stop();
     long attempt = attemptNumber;
-    if (move.step() == SlotMove.Step.RELEASED) {
+    if (move.isYielded()) {
+      surveyOwners();
+    } else if (move.step() == SlotMove.Step.RELEASED) {
       sendRequest(new MoveRequest.Acquire(move), attempt);
     } else {
       createImportRequest(context, move, false, request -> sendRequest(request, attempt));
@@ -198,33 +206,33 @@ final class Exporter implements CopyStream.Listener {
       resumeStream();
     } else if (reply == MoveReply.Status.ACQUIRED && current.step() == SlotMove.Step.RELEASED) {
       startDrop(current);
-    } else if (reply == MoveReply.Status.ABSENT && current.step() == SlotMove.Step.RELEASED) {
-      long attempt = attemptNumber;
-      new GroupSurvey(
-              context,
-              current.slots(),
-              List.of(),
-              reports -> {
-                if (attempt == attemptNumber) {
-                  dropIfOwnedElsewhere(reports);
-                }
-              })
-          .startRound();
+    } else if (current.step() == SlotMove.Step.RELEASED
+        && (reply == MoveReply.Status.ABSENT || context.port.isRemoved(current.peer()))) {
+      surveyOwners();
     } else {
       onRejected(reply);
     }
   }
 
+  /** Only an owner's answer leads to a deletion, so the survey need not wait for any group. */
+  private void surveyOwners() {
+    retryAfter(SURVEY_TIMEOUT_NANOS);
+    survey = new GroupSurvey(context, move.slots(), _ -> true, this::dropIfOwnedElsewhere);
+    survey.startRound();
+  }
+
   /**
-   * The target has lost its import, so the rows stay for a claim unless other groups have adopted
-   * the slots.
+   * No import will complete, so the rows stay for a claim until other groups own the slots, in an
+   * epoch that is not older than the rows.
    */
   private void dropIfOwnedElsewhere(List<MoveReply.Report> reports) {
     SlotSet ownedElsewhere =
         reports.stream()
             .map(MoveReply.Report::ownership)
             .filter(ownership -> !ownership.needsConfirmation())
-            .map(SlotOwnership::getOwnedSlots)
+            .map(ownership ->
+                ownership.selectSlots(
+                    assignment -> assignment.isOwned() && assignment.epoch() >= move.epoch()))
             .reduce(SlotSet.EMPTY, SlotSet::union);
     if (ownedElsewhere.containsAll(move.slots())) {
       startDrop(move);

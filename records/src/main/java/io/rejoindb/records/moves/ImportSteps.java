@@ -3,6 +3,7 @@ package io.rejoindb.records.moves;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import java.util.function.Consumer;
 
 /**
  * The target's steps other than the copy. Each runs in the entry whose commit releases its reply.
@@ -10,7 +11,40 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 final class ImportSteps {
   private ImportSteps() {}
 
-  static MoveReply beginImport(
+  /**
+   * Passes the reply to a {@code request} for a move without an import to {@code callback}. The
+   * source must confirm the move first: after a forced recovery, this group's log cannot tell a
+   * delayed duplicate from a new request.
+   */
+  static void requestImport(
+      MoveContext context, MoveRequest.Import request, Consumer<MoveReply> callback) {
+    Runnable begin =
+        () ->
+            context.findLeastFreeSpace(
+                space -> context.commitStep(_ -> beginImport(context, request, space), callback));
+    if (request.isDryRun()) {
+      begin.run();
+      return;
+    }
+    context.sendRequest(
+        request.move().peer(),
+        context.createSurvey(),
+        reply -> {
+          if (reply instanceof MoveReply.Report source
+              && isExporting(source.ownership(), request.move())) {
+            begin.run();
+          } else {
+            callback.accept(MoveReply.Status.UNAVAILABLE);
+          }
+        });
+  }
+
+  private static boolean isExporting(SlotOwnership source, SlotMove move) {
+    SlotMove export = source.findMove(move.id());
+    return export != null && export.isUndecided() && !source.needsConfirmation();
+  }
+
+  private static MoveReply beginImport(
       MoveContext context, MoveRequest.Import request, MoveReply.FreeSpace space) {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     SlotOwnership ownership = keyspace.getOwnership();
@@ -18,7 +52,7 @@ final class ImportSteps {
     if (Importer.findImport(keyspace, move.id()) != null) {
       return Importer.describeImport(keyspace, move.id());
     }
-    String refusal = context.findRefusal();
+    String refusal = context.findMoveRefusal(context.group, move.slots());
     if (refusal != null) {
       return new MoveReply.Refused(refusal);
     }

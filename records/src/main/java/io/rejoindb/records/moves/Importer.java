@@ -176,7 +176,7 @@ final class Importer {
     }
     context.sendRequest(
         move.peer(),
-        new MoveRequest.Survey(context.createReport()),
+        context.createSurvey(),
         reply -> {
           SlotMove current = context.getCommittedOwnership().findMove(move.id());
           if (!isStopped

@@ -1,5 +1,6 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -10,6 +11,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.serving.WriterHandle;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ final class MoveContext {
 
   /** The slots that this leader is trying to adopt. */
   SlotSet claimedSlots = SlotSet.EMPTY;
+
+  /** The version after which the adoption of {@link #claimedSlots} will continue, or 0. */
+  long reservedVersion;
+
+  private int storedGroupIdLimit;
 
   MoveContext(GroupId group, MovePort port, WriterHandle writer, Runnable onOwnershipChanged) {
     this.group = group;
@@ -102,13 +109,46 @@ final class MoveContext {
     port.findLeastFreeSpace(space -> writer.execute(() -> callback.accept(space)));
   }
 
+  int getGroupIdLimit() {
+    return Math.max(storedGroupIdLimit, port.getGroupIdLimit());
+  }
+
+  /** Merges {@link #getGroupIdLimit} with the one in the log. */
+  void storeGroupIdLimit(Runnable onCommitted) {
+    commitStep(
+        keyspace -> GroupIdLimitRow.raiseLimit(keyspace, getGroupIdLimit()),
+        limit -> {
+          storedGroupIdLimit = limit;
+          onCommitted.run();
+        });
+  }
+
+  /** Returns the ranges that other groups have last published as their own. */
+  List<SlotClaim> listOwnerHints() {
+    return port.listOwnerHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
+  }
+
   MoveReply.Report createReport() {
-    return new MoveReply.Report(
-        group,
-        getHistory(),
-        committedOwnership,
-        claimedSlots,
-        SlotRows.getLastVersion(writer.getKeyspace()));
+    return createReport(SlotRows.getLastVersion(writer.getKeyspace()));
+  }
+
+  MoveRequest.Survey createSurvey() {
+    return new MoveRequest.Survey(createReport(reservedVersion));
+  }
+
+  private MoveReply.Report createReport(long lastVersion) {
+    return new MoveReply.Report(group, getHistory(), committedOwnership, claimedSlots, lastVersion);
+  }
+
+  /** Returns why this group takes no part in a move of {@code slots} to {@code target}, or null. */
+  @Nullable String findMoveRefusal(GroupId target, SlotSet slots) {
+    if (port.isRemoved(target)) {
+      return "group %s was removed; update the group-changes file".formatted(target);
+    }
+    SlotSet disputed = writer.getDisputedSlots().intersect(slots);
+    return disputed.isEmpty()
+        ? findRefusal()
+        : "another group owns slots %s too; run verify".formatted(disputed);
   }
 
   /** Returns why this group can be neither a source nor a target now, or null. */

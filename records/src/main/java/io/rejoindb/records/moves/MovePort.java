@@ -1,5 +1,6 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.List;
@@ -17,8 +18,20 @@ public interface MovePort {
    */
   void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback);
 
-  /** Returns all groups of the cluster, as far as this process knows them. */
-  List<GroupId> listGroups();
+  /** Returns one more than the highest group id of which this process has learned. */
+  int getGroupIdLimit();
+
+  /** Makes {@link #getGroupIdLimit} at least {@code limit} until this process ends. */
+  void raiseGroupIdLimit(int limit);
+
+  /** Returns whether this process's configuration has removed {@code group}. */
+  boolean isRemoved(GroupId group);
+
+  /**
+   * Returns the ranges that each group has last published as its own, which may be outdated. The
+   * host calls {@link SlotMover#onHintsChanged} after a change.
+   */
+  List<SlotClaim> listOwnerHints();
 
   UUID drawMoveId();
 

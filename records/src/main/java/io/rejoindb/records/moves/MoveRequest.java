@@ -36,7 +36,10 @@ public sealed interface MoveRequest {
    */
   record Discard(UUID moveId, @Nullable CopyPosition position) implements MoveRequest {}
 
-  /** Asks for a group's committed ownership, and tells it that of the {@code sender}. */
+  /**
+   * Asks for a group's committed ownership, and tells it that of the {@code sender}. If the sender
+   * claims slots, the receiver continues after its {@code lastVersion}.
+   */
   record Survey(MoveReply.Report sender) implements MoveRequest {}
 
   /** Asks a replica of the sender's own group for its free space. Its host answers. */

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,12 @@ final class MoveSession {
   private @Nullable UUID droppedMoveId;
 
   private @Nullable OwnershipConfirmer confirmer;
+  private final DisputeMonitor disputeMonitor;
+  private final AtomicBoolean isDisputeUpdateRequested = new AtomicBoolean();
 
   MoveSession(GroupId group, MovePort port, WriterHandle writer) {
     context = new MoveContext(group, port, writer, this::updateDrivers);
+    disputeMonitor = new DisputeMonitor(context);
   }
 
   /** Must be called before the session's first entry. */
@@ -49,11 +53,21 @@ final class MoveSession {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     if (keyspace.startsHistory()
         && keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
-        && context.port.listGroups().stream().anyMatch(group -> !group.equals(context.group))) {
+        && context.getGroupIdLimit() > 1) {
       OwnershipConfirmer.startHistory(keyspace, context.writer.getSession().history());
-      context.writer.openQueue().addTask(_ -> context.runAfterCommit(() -> {}));
+      context.storeGroupIdLimit(() -> {});
     } else {
       updateDrivers();
+    }
+  }
+
+  /** Any thread may call it. */
+  void requestDisputeUpdate() {
+    if (!context.writer.isClosed() && !isDisputeUpdateRequested.getAndSet(true)) {
+      context.writer.execute(() -> {
+        isDisputeUpdateRequested.set(false);
+        disputeMonitor.updateDisputes();
+      });
     }
   }
 
@@ -74,9 +88,7 @@ final class MoveSession {
       case MoveRequest.Import start when importers.containsKey(start.move().id()) ->
           context.commitStep(
               keyspace -> Importer.describeImport(keyspace, start.move().id()), callback);
-      case MoveRequest.Import start ->
-          context.findLeastFreeSpace(space ->
-              context.commitStep(_ -> ImportSteps.beginImport(context, start, space), callback));
+      case MoveRequest.Import start -> ImportSteps.requestImport(context, start, callback);
       case MoveRequest.MeasureSpace _ -> callback.accept(MoveReply.Status.UNAVAILABLE);
       case MoveRequest.Copy copy -> {
         Importer importer = importers.get(copy.moveId());
@@ -101,6 +113,9 @@ final class MoveSession {
                   if (confirmer != null) {
                     confirmer.addReport(sender);
                   }
+                }
+                if (!sender.claimedSlots().isEmpty()) {
+                  SlotRows.raiseLastVersion(keyspace, sender.lastVersion());
                 }
                 context.runAfterCommit(() -> callback.accept(context.createReport()));
               });
@@ -130,30 +145,65 @@ final class MoveSession {
 
   void claimSlots(
       SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
-    if (confirmer != null && !lostGroups.isEmpty()) {
-      confirmer.startSurvey(lostGroups);
+    long deadlineNanos = context.writer.getNanos() + REQUEST_TIMEOUT_NANOS;
+    OwnershipConfirmer current = confirmer;
+    if (current == null) {
+      adoptSlots(orphanedSlots, lostGroups, callback);
+      return;
     }
-    adoptWhenConfirmed(
-        orphanedSlots, lostGroups, context.writer.getNanos() + REQUEST_TIMEOUT_NANOS, callback);
+    if (!lostGroups.isEmpty()) {
+      current.startSurvey(lostGroups);
+    }
+    // The confirmation cannot be undone, so a refusal of the adoption must mention it.
+    Consumer<RequestResult> onAdoptionEnded =
+        result ->
+            callback.accept(
+                result.accepted() || orphanedSlots.isEmpty()
+                    ? result
+                    : RequestResult.reject(
+                        "group %s has confirmed its slots and serves them, but has not adopted slots %s: %s"
+                            .formatted(context.group, orphanedSlots, result.detail())));
+    waitForConfirmation(
+        deadlineNanos,
+        () -> adoptSlots(orphanedSlots, lostGroups, onAdoptionEnded),
+        reason -> {
+          if (!lostGroups.isEmpty()) {
+            current.startSurvey(List.of());
+          }
+          callback.accept(RequestResult.reject(reason));
+        });
   }
 
-  private void adoptWhenConfirmed(
-      SlotSet orphanedSlots,
-      List<GroupId> lostGroups,
-      long deadlineNanos,
-      Consumer<RequestResult> callback) {
-    long remainingNanos = deadlineNanos - context.writer.getNanos();
+  void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+    Consumer<RequestResult> onResolved =
+        result -> {
+          if (result.accepted()) {
+            claimSlots(SlotSet.EMPTY, lostGroups, callback);
+          } else {
+            callback.accept(result);
+          }
+        };
+    new DisputeResolver(context, onResolved).start(lostGroups, REQUEST_TIMEOUT_NANOS);
+  }
+
+  /** Once the survey has ended, the confirmation follows without a further condition. */
+  private void waitForConfirmation(
+      long deadlineNanos, Runnable onConfirmed, Consumer<String> onTimeout) {
+    if (confirmer == null) {
+      onConfirmed.run();
+    } else if (deadlineNanos - context.writer.getNanos() > 0 || confirmer.hasFinishedSurvey()) {
+      context.writer.scheduleTask(
+          POLL_INTERVAL_NANOS, () -> waitForConfirmation(deadlineNanos, onConfirmed, onTimeout));
+    } else {
+      onTimeout.accept(confirmer.describeSilence());
+    }
+  }
+
+  private void adoptSlots(
+      SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
     String refusal = context.findRefusal();
     SlotSet owned = context.getCommittedOwnership().getOwnedSlots();
-    if (confirmer != null && remainingNanos > 0) {
-      context.writer.scheduleTask(
-          POLL_INTERVAL_NANOS,
-          () -> adoptWhenConfirmed(orphanedSlots, lostGroups, deadlineNanos, callback));
-    } else if (confirmer != null && !confirmer.listSilentGroups().isEmpty()) {
-      callback.accept(
-          RequestResult.reject(
-              "no leader of groups %s answered".formatted(confirmer.listSilentGroups())));
-    } else if (refusal != null) {
+    if (refusal != null) {
       callback.accept(RequestResult.reject(refusal));
     } else if (owned.containsAll(orphanedSlots)) {
       callback.accept(
@@ -164,8 +214,8 @@ final class MoveSession {
               "group %s is already claiming slots %s"
                   .formatted(context.group, context.claimedSlots)));
     } else {
-      new SlotAdopter(context, orphanedSlots.subtract(owned), callback)
-          .start(lostGroups, Math.max(0, remainingNanos));
+      new SlotAdopter(context, orphanedSlots.subtract(owned), lostGroups, callback)
+          .start(REQUEST_TIMEOUT_NANOS);
     }
   }
 
@@ -217,7 +267,7 @@ final class MoveSession {
 
   /** Returns the answer to a request for {@code move}, or null if the move can start. */
   private @Nullable RequestResult findResult(SlotOwnership ownership, SlotMove move) {
-    String refusal = context.findRefusal();
+    String refusal = context.findMoveRefusal(move.peer(), move.slots());
     if (refusal != null) {
       return RequestResult.reject(refusal);
     }
@@ -255,6 +305,7 @@ final class MoveSession {
 
   private void updateDrivers() {
     SlotOwnership ownership = context.getCommittedOwnership();
+    disputeMonitor.updateDisputes();
     if (ownership.needsConfirmation()) {
       if (confirmer == null) {
         confirmer = new OwnershipConfirmer(context);

@@ -3,6 +3,7 @@ package io.rejoindb.records.moves;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
@@ -19,17 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of its slots a group keeps after a forced recovery or a restore, either of which
- * may have undone a release. It releases the others, and so keeps their rows until the owner
- * confirms.
+ * Decides which of its slots a group keeps after a forced recovery, which may have undone a
+ * release. It releases the others, and so keeps their rows until they have an owner.
  */
 final class OwnershipConfirmer {
   /** Kept slots get an epoch above those that the lost entries may have spread as hints. */
-  private static final long EPOCH_INCREMENT = 1L << 16;
+  static final long EPOCH_INCREMENT = 1L << 16;
 
   /** Four days of 200,000 writes per second, and a thousandth of a history's range. */
   private static final long MIN_VERSION_GAP = 1L << 36;
@@ -40,9 +41,12 @@ final class OwnershipConfirmer {
   private final Map<GroupId, MoveReply.Report> unsolicitedReports = new TreeMap<>();
 
   private @Nullable GroupSurvey survey;
+  private boolean hasFinishedSurvey;
 
   /** The kinds of evidence that a slot belongs to a group, the strongest last. */
   private enum Evidence {
+    /** The group has released the slots after this one had them, and still has their rows. */
+    NEWER_ROWS,
     GIVEN_AWAY,
     OWNED_UNCONFIRMED,
     READY,
@@ -60,36 +64,57 @@ final class OwnershipConfirmer {
     }
   }
 
+  /**
+   * The slots that go to the group of {@code claim}, and that this group had in {@code ownEpoch}.
+   */
+  private record Yield(Claim claim, long ownEpoch) {}
+
   OwnershipConfirmer(MoveContext context) {
     this.context = context;
   }
 
   /**
-   * A restore has checked that each slot has one owner, so only its unfinished moves need a
-   * decision.
+   * A restore has checked that each slot has one owner, with all rows. Its groups are from
+   * different moments, so their reports prove nothing about each other, and each only cancels its
+   * moves.
    */
   static void startHistory(KeyspaceWriter keyspace, History history) {
     SlotOwnership own = keyspace.getOwnership();
-    if (history.isRestored() && own.moves().isEmpty() && !own.needsConfirmation()) {
-      // Another group may have been copied after further moves of these slots.
-      SlotSet slots = own.getOwnedSlots();
-      keyspace.setOwnership(
-          own.assignSlots(slots, own.getHighestEpoch(slots) + EPOCH_INCREMENT, null), slots);
-    } else {
+    if (!history.isRestored()) {
       keyspace.setOwnership(own.withNeedsConfirmation(true), SlotSet.EMPTY);
+      return;
     }
+    for (SlotMove move : own.moves()) {
+      own =
+          move.isUndecided()
+              ? own.withoutMove(move.id())
+              : own.withMove(move.withStep(SlotMove.Step.DROPPING));
+    }
+    // Another group may have been copied after further moves of these slots.
+    SlotSet slots = own.getOwnedSlots();
+    keyspace.setOwnership(
+        own.assignSlots(slots, own.getHighestEpoch(slots) + EPOCH_INCREMENT, null)
+            .withNeedsConfirmation(false),
+        slots);
   }
 
   void addReport(MoveReply.Report report) {
     unsolicitedReports.put(report.group(), report);
   }
 
-  List<GroupId> listSilentGroups() {
-    return survey == null ? List.of() : survey.listSilentGroups();
+  String describeSilence() {
+    return requireNonNull(survey).describeSilence();
   }
 
-  /** Starts over, without asking {@code lostGroups}. */
+  boolean hasFinishedSurvey() {
+    return hasFinishedSurvey;
+  }
+
+  /** Starts over, without waiting for {@code lostGroups}, unless the survey has finished. */
   void startSurvey(Collection<GroupId> lostGroups) {
+    if (hasFinishedSurvey) {
+      return;
+    }
     if (survey != null) {
       survey.cancel();
     }
@@ -100,21 +125,22 @@ final class OwnershipConfirmer {
         new GroupSurvey(
             context,
             slots,
-            lostGroups,
+            lostGroups::contains,
             reports -> {
               // A claim in progress may fail, and is no evidence until it has ended.
               if (reports.stream().anyMatch(report -> report.claimedSlots().intersects(slots))) {
                 requireNonNull(survey).startRound();
               } else {
+                hasFinishedSurvey = true;
                 countYieldedKeys(reports);
               }
             });
-    survey.startRound();
+    context.storeGroupIdLimit(survey::startRound);
   }
 
   private void countYieldedKeys(List<MoveReply.Report> reports) {
     record KeyCounts(long total, long yielded) {}
-    Map<Claim, SlotSet> yielded = findYieldedSlots(context.getCommittedOwnership(), reports);
+    Map<Yield, SlotSet> yielded = findYieldedSlots(context.getCommittedOwnership(), reports);
     SlotSet slots = yielded.values().stream().reduce(SlotSet.EMPTY, SlotSet::union);
     context.writer.readSnapshot(
         context.getCommittedIndex(),
@@ -139,7 +165,7 @@ final class OwnershipConfirmer {
   }
 
   private void confirmSlots(
-      KeyspaceWriter keyspace, Map<Claim, SlotSet> yielded, List<MoveReply.Report> reports) {
+      KeyspaceWriter keyspace, Map<Yield, SlotSet> yielded, List<MoveReply.Report> reports) {
     for (SlotMove move : keyspace.getOwnership().moves()) {
       if (move.isUndecided()) {
         Exporter.abortMove(
@@ -148,22 +174,23 @@ final class OwnershipConfirmer {
         Importer.discardImport(keyspace, move.id());
       }
     }
-    yielded.forEach((claim, slots) ->
+    yielded.forEach((part, slots) ->
         SlotTransfers.releaseSlots(
             keyspace,
             new SlotMove(
                 context.port.drawMoveId(),
                 slots,
-                claim.group,
+                part.claim.group,
                 context.getHistory(),
-                claim.epoch,
+                part.ownEpoch,
                 SlotMove.Step.RELEASED,
                 0),
+            part.claim.epoch,
             0));
     SlotOwnership own = keyspace.getOwnership();
     SlotSet kept = own.getOwnedSlots();
     keyspace.setOwnership(
-        own.assignSlots(kept, findHighestEpoch(own, reports, kept) + EPOCH_INCREMENT, null)
+        own.assignSlots(kept, findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT, null)
             .withNeedsConfirmation(false),
         kept);
     // The lost entries may have taken over any group's versions, and issued further ones.
@@ -176,10 +203,14 @@ final class OwnershipConfirmer {
     context.runAfterCommit(() -> {});
   }
 
-  static long findHighestEpoch(SlotOwnership own, List<MoveReply.Report> reports, SlotSet slots) {
-    return reports.stream()
-        .mapToLong(report -> report.ownership().getHighestEpoch(slots))
-        .reduce(own.getHighestEpoch(slots), Math::max);
+  /** Includes the hints, which are all that is left of a lost group. */
+  static long findHighestEpoch(MoveContext context, List<MoveReply.Report> reports, SlotSet slots) {
+    return LongStream.concat(
+            reports.stream().mapToLong(report -> report.ownership().getHighestEpoch(slots)),
+            context.listOwnerHints().stream()
+                .filter(hint -> slots.intersects(new SlotSet(List.of(hint.slots()))))
+                .mapToLong(SlotClaim::epoch))
+        .reduce(context.writer.getKeyspace().getOwnership().getHighestEpoch(slots), Math::max);
   }
 
   private static boolean supersedesImport(MoveReply.Report report, SlotMove move) {
@@ -191,36 +222,43 @@ final class OwnershipConfirmer {
   }
 
   /** Returns the slots of {@code own} to which another group has the stronger claim. */
-  private Map<Claim, SlotSet> findYieldedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
+  private Map<Yield, SlotSet> findYieldedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
     Map<Integer, Claim> claimsBySlot = new TreeMap<>();
+    Map<Integer, Claim> newerRowsBySlot = new TreeMap<>();
     BiConsumer<SlotRange, Claim> addClaim =
         (range, claim) -> {
           for (int slot = range.first(); slot <= range.last(); slot++) {
             if (own.ownsSlot(slot) && outranksOwner(claim, own.getEpoch(slot))) {
-              claimsBySlot.merge(slot, claim, Claim::chooseStronger);
+              (claim.evidence == Evidence.NEWER_ROWS ? newerRowsBySlot : claimsBySlot)
+                  .merge(slot, claim, Claim::chooseStronger);
             }
           }
         };
     Stream.concat(reports.stream(), unsolicitedReports.values().stream())
         .forEach(report -> visitClaims(report, addClaim));
-    Map<Claim, List<SlotRange>> rangesByClaim = new TreeMap<>(Claim.ORDER);
+    claimsBySlot.values().removeIf(claim -> claim.group.equals(context.group));
+    // The epoch stays, so that the release of the newer rows does not count as acquired here.
+    newerRowsBySlot.forEach((slot, claim) ->
+        claimsBySlot.putIfAbsent(slot, new Claim(claim.group, own.getEpoch(slot), claim.evidence)));
+    Map<Yield, List<SlotRange>> rangesByYield = new LinkedHashMap<>();
     claimsBySlot.forEach((slot, claim) ->
-        rangesByClaim
-            .computeIfAbsent(claim, _ -> new ArrayList<>())
+        rangesByYield
+            .computeIfAbsent(new Yield(claim, own.getEpoch(slot)), _ -> new ArrayList<>())
             .add(new SlotRange(slot, slot)));
-    Map<Claim, SlotSet> yielded = new LinkedHashMap<>();
-    rangesByClaim.forEach((claim, ranges) -> yielded.put(claim, new SlotSet(ranges)));
-    yielded.keySet().removeIf(claim -> claim.group.equals(context.group));
+    Map<Yield, SlotSet> yielded = new LinkedHashMap<>();
+    rangesByYield.forEach((part, ranges) -> yielded.put(part, new SlotSet(ranges)));
     return yielded;
   }
 
   /** Two unconfirmed owners compare the same values, so exactly one of them yields. */
   private boolean outranksOwner(Claim claim, long ownEpoch) {
     return switch (claim.evidence) {
-      case SERVED, READY -> true;
+      case SERVED, READY ->
+          !context.port.isRemoved(claim.group)
+              || !SlotAssignment.isSupersededByAdoption(claim.epoch, ownEpoch);
       case OWNED_UNCONFIRMED ->
           Claim.ORDER.compare(claim, new Claim(context.group, ownEpoch, claim.evidence)) > 0;
-      case GIVEN_AWAY -> claim.epoch > ownEpoch;
+      case GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
     };
   }
 
@@ -238,11 +276,11 @@ final class OwnershipConfirmer {
                   isConfirmed ? Evidence.SERVED : Evidence.OWNED_UNCONFIRMED));
     }
     for (SlotMove move : report.ownership().moves()) {
-      if (isConfirmed && move.step() == SlotMove.Step.READY) {
-        move.slots()
-            .ranges()
-            .forEach(range ->
-                visitor.accept(range, new Claim(report.group(), move.epoch(), Evidence.READY)));
+      boolean isReady = isConfirmed && move.step() == SlotMove.Step.READY;
+      if (isReady || move.step() == SlotMove.Step.RELEASED) {
+        Claim claim =
+            new Claim(report.group(), move.epoch(), isReady ? Evidence.READY : Evidence.NEWER_ROWS);
+        move.slots().ranges().forEach(range -> visitor.accept(range, claim));
       }
     }
   }

@@ -8,9 +8,12 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.VersionEpochs;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,32 +26,50 @@ final class SlotAdopter {
   /** The survey leaves out this group, through which the slots may pass meanwhile. */
   private final SlotOwnership initialOwnership;
 
+  private final List<GroupId> lostGroups;
   private final Consumer<RequestResult> callback;
+  private final GroupSurvey survey;
 
-  SlotAdopter(MoveContext context, SlotSet slots, Consumer<RequestResult> callback) {
+  SlotAdopter(
+      MoveContext context,
+      SlotSet slots,
+      List<GroupId> lostGroups,
+      Consumer<RequestResult> callback) {
     this.context = context;
     this.slots = slots;
     initialOwnership = context.getCommittedOwnership();
+    this.lostGroups = lostGroups;
     this.callback = callback;
+    survey = new GroupSurvey(context, slots, lostGroups::contains, this::handleReports);
   }
 
   /**
    * Of two groups that claim a slot at once, at least one finds the other's claim in its survey.
    */
-  void start(List<GroupId> lostGroups, long timeoutNanos) {
+  void start(long timeoutNanos) {
     context.claimedSlots = slots;
-    GroupSurvey survey = new GroupSurvey(context, slots, lostGroups, this::countKeys);
-    survey.startRound();
-    context.writer.scheduleTask(
-        timeoutNanos,
-        () -> {
-          if (!survey.listSilentGroups().isEmpty()) {
-            survey.cancel();
-            finish(
-                RequestResult.reject(
-                    "no leader of groups %s answered".formatted(survey.listSilentGroups())));
-          }
-        });
+    survey.start(timeoutNanos, reason -> finish(RequestResult.reject(reason)));
+  }
+
+  /**
+   * A further round tells the other groups from which version this one will continue. If a forced
+   * recovery loses the adoption, their reports then raise the new history above it.
+   */
+  private void handleReports(List<MoveReply.Report> reports) {
+    String conflict = findConflict(reports, context.getCommittedOwnership().listMoves(slots));
+    if (conflict != null) {
+      finish(RequestResult.reject(conflict));
+    } else if (context.reservedVersion == 0) {
+      long lastVersion =
+          reports.stream()
+              .mapToLong(MoveReply.Report::lastVersion)
+              .reduce(SlotRows.getLastVersion(context.writer.getKeyspace()), Math::max);
+      context.reservedVersion =
+          VersionEpochs.computeAdoptionVersion(lastVersion, context.port.drawMoveId());
+      survey.startRound();
+    } else {
+      countKeys(reports);
+    }
   }
 
   private void countKeys(List<MoveReply.Report> reports) {
@@ -73,12 +94,6 @@ final class SlotAdopter {
             .anyMatch(slot -> own.getEpoch(slot) != initialOwnership.getEpoch(slot))) {
       return RequestResult.reject(
           "group %s owns or is moving some of slots %s".formatted(context.group, slots));
-    }
-    for (MoveReply.Report report : reports) {
-      String conflict = findConflict(report, moves);
-      if (conflict != null) {
-        return RequestResult.reject("group %s %s".formatted(report.group(), conflict));
-      }
     }
     List<SlotMove> incomplete = moves.stream().filter(move -> !hasAllRows(move)).toList();
     if (!incomplete.isEmpty()) {
@@ -107,12 +122,44 @@ final class SlotAdopter {
     }
     long epoch =
         SlotAssignment.computeAdoptionEpoch(
-            OwnershipConfirmer.findHighestEpoch(own, reports, slots));
+            OwnershipConfirmer.findHighestEpoch(context, reports, slots));
     SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
-    SlotRows.startVersionRange(keyspace, context.port.drawMoveId());
+    SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
     return RequestResult.accept(
         "group %s owns slots %s, with %d keys".formatted(context.group, slots, keyCount));
+  }
+
+  private @Nullable String findConflict(List<MoveReply.Report> reports, List<SlotMove> ownMoves) {
+    for (MoveReply.Report report : reports) {
+      String conflict = findConflict(report, ownMoves);
+      if (conflict != null) {
+        return "group %s %s".formatted(report.group(), conflict);
+      }
+    }
+    return findSilentRecipient(reports);
+  }
+
+  /** A configuration that has removed a group does not prove that the group has no slots. */
+  private @Nullable String findSilentRecipient(List<MoveReply.Report> reports) {
+    List<SlotOwnership> ownerships =
+        Stream.concat(
+                Stream.of(initialOwnership), reports.stream().map(MoveReply.Report::ownership))
+            .toList();
+    return slots.toBits().stream()
+        .boxed()
+        .flatMap(slot ->
+            ownerships.stream()
+                .flatMap(ownership -> Stream.ofNullable(ownership.findAssignment(slot)))
+                .max(Comparator.comparingLong(SlotAssignment::epoch))
+                .map(SlotAssignment::recipient)
+                .stream())
+        .filter(group -> survey.hasSkipped(group) && !lostGroups.contains(group))
+        .findFirst()
+        .map(group ->
+            "the removed group %s has received some of slots %s, and does not answer; start it, or name it with --lost-group"
+                .formatted(group, slots))
+        .orElse(null);
   }
 
   private @Nullable String findConflict(MoveReply.Report report, List<SlotMove> ownMoves) {
@@ -125,6 +172,7 @@ final class SlotAdopter {
       SlotSet ownCopies =
           ownMoves.stream()
               .filter(own -> hasAllRows(own) && !own.id().equals(move.id()))
+              .filter(own -> !move.hasNewerRowsThan(own))
               .map(SlotMove::slots)
               .reduce(SlotSet.EMPTY, SlotSet::union);
       SlotSet shared = move.slots().intersect(slots);
@@ -142,6 +190,7 @@ final class SlotAdopter {
 
   private void finish(RequestResult result) {
     context.claimedSlots = SlotSet.EMPTY;
+    context.reservedVersion = 0;
     callback.accept(result);
   }
 }

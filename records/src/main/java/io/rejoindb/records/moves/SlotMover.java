@@ -3,6 +3,7 @@ package io.rejoindb.records.moves;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.records.serving.WriterHandle;
@@ -32,17 +33,21 @@ public final class SlotMover {
       RequestResult.reject("the leader has changed; run again");
 
   private final Set<Runnable> pendingFailures = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final MovePort port;
   private volatile @Nullable MoveSession session;
 
   /** Must be created before the first session of {@code service}. */
   public SlotMover(
       RequestService service, GroupId group, List<SlotRange> initialSlots, MovePort port) {
+    this.port = port;
+    service.setDisputeCheck(() -> DisputeMonitor.mayHaveDisputes(port, group));
     service.setWriterListener(writer -> {
       writer.getKeyspace().setInitialSlots(initialSlots);
       MoveSession started = new MoveSession(group, port, writer);
       writer.setCloseListener(() -> List.copyOf(pendingFailures).forEach(Runnable::run));
       started.start();
       session = started;
+      started.requestDisputeUpdate();
     });
   }
 
@@ -65,12 +70,39 @@ public final class SlotMover {
   }
 
   /**
-   * Confirms the slots of a new history and adopts {@code orphanedSlots}, without asking {@code
-   * lostGroups}.
+   * Confirms the slots of a new history and adopts {@code orphanedSlots}, without waiting for
+   * {@code lostGroups}.
    */
   public void claimSlots(
       SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
     runAction((current, reply) -> current.claimSlots(orphanedSlots, lostGroups, reply), callback);
+  }
+
+  /**
+   * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
+   * lostGroups} again.
+   */
+  public void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+    runAction((current, reply) -> current.resolveDisputes(lostGroups, reply), callback);
+  }
+
+  /** See {@link MovePort#raiseGroupIdLimit}. */
+  public void raiseGroupIdLimit(int limit) {
+    port.raiseGroupIdLimit(limit);
+  }
+
+  /** Must be called after each change of {@link MovePort#listOwnerHints}. */
+  public void onHintsChanged() {
+    MoveSession current = session;
+    if (current != null) {
+      current.requestDisputeUpdate();
+    }
+  }
+
+  /** Returns whether this replica leads, and has applied the entries of all earlier leaders. */
+  public boolean hasCurrentOwnership(ServingSession servingSession) {
+    MoveSession current = session;
+    return current != null && current.context.writer.getSession().equals(servingSession);
   }
 
   /** Returns the bytes that this leader has copied in each of its exports. */

@@ -9,9 +9,14 @@ final class ActiveSession {
   final SessionContext context;
   final WriteExecutor executor;
 
+  /** Whether requests must wait until the executor knows the disputed slots. */
+  final boolean mayHaveDisputes;
+
   private final Map<TaskLoop, ReadBarrier> barriersByLoop = new ConcurrentHashMap<>();
 
-  ActiveSession(SessionContext context, Consumer<WriterHandle> writerListener) {
+  ActiveSession(
+      SessionContext context, Consumer<WriterHandle> writerListener, boolean mayHaveDisputes) {
+    this.mayHaveDisputes = mayHaveDisputes;
     this.context = context;
     executor = new WriteExecutor(context, writerListener);
   }

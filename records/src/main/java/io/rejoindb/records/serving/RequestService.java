@@ -10,6 +10,7 @@ import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.records.store.StoreException;
 import io.rejoindb.records.store.StoreLease;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class RequestService {
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable ActiveSession activeSession;
+  private BooleanSupplier disputeCheck = () -> false;
   private Consumer<WriterHandle> writerListener = _ -> {};
 
   /**
@@ -50,6 +52,13 @@ public final class RequestService {
   /** Makes later sessions call {@code listener} on the writer's loop, before their first entry. */
   public synchronized void setWriterListener(Consumer<WriterHandle> listener) {
     writerListener = listener;
+  }
+
+  /**
+   * Makes a later session hold requests until its writer listener has run, if {@code check} holds.
+   */
+  public synchronized void setDisputeCheck(BooleanSupplier check) {
+    disputeCheck = check;
   }
 
   /** Starts to execute requests under {@code session}. */
@@ -78,7 +87,8 @@ public final class RequestService {
                 writerLoop,
                 workers,
                 onFailure),
-            writerListener);
+            writerListener,
+            disputeCheck.getAsBoolean());
     activeSession = started;
     started.executor.start();
   }

@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.Reply;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ sealed interface SlotRoute {
       new Hold(
           Reply.error(
               "NOTAPPLIED this group was recovered or restored, and waits for the other groups to confirm its slots; see claim-slots"));
+  SlotRoute AWAIT_OWNERSHIP =
+      new Hold(Reply.error("NOTAPPLIED the new leader has not applied its log yet"));
+  SlotRoute AWAIT_RESOLUTION =
+      new Hold(Reply.error("NOTAPPLIED another group also owns slots of this group; run verify"));
 
   record Execute() implements SlotRoute {}
 
@@ -31,14 +36,24 @@ sealed interface SlotRoute {
 
   static SlotRoute findRoute(@Nullable ActiveSession session, Request request) {
     SlotOwnership ownership = session == null ? null : session.executor.findOwnership();
+    if (session == null) {
+      return EXECUTE;
+    }
     if (ownership == null) {
-      // Only the executor knows whether the session starts a history.
-      return session != null && session.context.session().history().epoch() > 0
-          ? AWAIT_CONFIRMATION
-          : EXECUTE;
+      // Only the executor knows whether the session starts a history, or has disputed slots.
+      if (session.context.session().history().epoch() > 0) {
+        return AWAIT_CONFIRMATION;
+      }
+      return session.mayHaveDisputes ? AWAIT_OWNERSHIP : EXECUTE;
     }
     if (ownership.needsConfirmation()) {
       return AWAIT_CONFIRMATION;
+    }
+    SlotSet disputedSlots = session.executor.getDisputedSlots();
+    if (!disputedSlots.isEmpty()
+        && (request.getKeySlot() == Request.NO_SLOT
+            || disputedSlots.contains(request.getKeySlot()))) {
+      return AWAIT_RESOLUTION;
     }
     // A feed request reads the group's log, whoever owns the slot of its key.
     if (request.isServedUnder(ownership) || request.findFeedRequest() != null) {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowReader;
@@ -50,12 +51,17 @@ final class WriteExecutor {
     overdueCheckNanos = loop.getNanos();
   }
 
-  // Any thread may call the next five methods.
+  // Any thread may call the next six methods.
 
   /** Returns the ownership after all executed requests, or null until the state has been read. */
   @Nullable SlotOwnership findOwnership() {
     WriterHandle current = handle;
     return current == null ? null : current.findOwnership();
+  }
+
+  SlotSet getDisputedSlots() {
+    WriterHandle current = handle;
+    return current == null ? SlotSet.EMPTY : current.getDisputedSlots();
   }
 
   void start() {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
@@ -27,6 +28,8 @@ public final class WriterHandle {
 
   /** Omits the intermediate states of a task, in one of which a slot may have no owner. */
   private volatile @Nullable SlotOwnership publishedOwnership;
+
+  private volatile SlotSet disputedSlots = SlotSet.EMPTY;
 
   WriterHandle(
       SessionContext context,
@@ -84,6 +87,16 @@ public final class WriterHandle {
 
   public void setCloseListener(Runnable listener) {
     closeListener = listener;
+  }
+
+  /** Holds the later requests for {@code slots}, which another group seems to own too. */
+  public void setDisputedSlots(SlotSet slots) {
+    disputedSlots = slots;
+  }
+
+  /** Any thread may call it. */
+  public SlotSet getDisputedSlots() {
+    return disputedSlots;
   }
 
   public TaskQueue openQueue() {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -39,6 +40,9 @@ public final class Topology {
   private final Map<MemberName, Long> replacementNanosByLeader = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
+
+  private final List<Runnable> claimListeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger learnedGroupIdLimit = new AtomicInteger();
 
   private volatile ClusterLayout layout;
 
@@ -85,6 +89,22 @@ public final class Topology {
   public void refreshConfiguration(ClusterLayout newLayout) {
     layout = newLayout;
     revision.incrementAndGet();
+    claimListeners.forEach(Runnable::run);
+  }
+
+  /** Returns one more than the highest group id that the layout, gossip or a command has named. */
+  public int getGroupIdLimit() {
+    return Math.max(learnedGroupIdLimit.get(), Math.max(layout.getGroupIdLimit(), views.length()));
+  }
+
+  /** Records that the group ids below {@code limit} were assigned. Any thread may call it. */
+  public void raiseGroupIdLimit(int limit) {
+    learnedGroupIdLimit.accumulateAndGet(Math.min(limit, ClusterLayout.SLOT_COUNT), Math::max);
+  }
+
+  /** Runs {@code listener} after each change of a view's claims or of the layout, on any thread. */
+  public void addClaimListener(Runnable listener) {
+    claimListeners.add(listener);
   }
 
   /**
@@ -272,11 +292,11 @@ public final class Topology {
         .toList();
   }
 
-  /** Returns the id of each group's view, or 0 for a group without one. */
+  /** Returns the view's id, or else 0, for each group below {@link #getGroupIdLimit}. */
   int[] getViewIds() {
-    int[] viewIds = new int[views.length()];
+    int[] viewIds = new int[getGroupIdLimit()];
     for (int index = 0; index < viewIds.length; index++) {
-      GroupView view = views.get(index);
+      GroupView view = findView(new GroupId(index));
       viewIds[index] = view == null ? 0 : view.id();
     }
     return viewIds;
@@ -299,6 +319,7 @@ public final class Topology {
     views.set(view.group().value(), view);
     if (!view.claims().equals(current == null ? List.of() : current.claims())) {
       invalidateSlotMap();
+      claimListeners.forEach(Runnable::run);
     }
     revision.incrementAndGet();
     if (view.group().equals(ownGroup)) {

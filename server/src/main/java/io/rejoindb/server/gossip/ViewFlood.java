@@ -75,6 +75,9 @@ final class ViewFlood {
 
   /** Sends the views that differ from {@code digest} over {@code link}, and then every change. */
   void receiveDigest(GossipLink link, Digest digest) {
+    if (link.isLayoutCompared()) {
+      topology.raiseGroupIdLimit(digest.viewIds().length);
+    }
     int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getViewIds().length);
     remoteStates.put(link, new RemoteState(viewIds));
     addLink(link);

@@ -8,6 +8,7 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.moves.SlotMover;
@@ -81,8 +82,13 @@ final class NodeInspector {
           .getCopiedBytes()
           .forEach((id, byteCount) -> progress.add(new SlotsReport.Progress(id, byteCount)));
     }
-    return new SlotsReport(
-        group, node.getView(group).isServing(), records.getOwnership(), progress);
+    ServingSession session = records.getRequestService().findSession();
+    boolean isLeader =
+        node.getView(group).isServing()
+            && mover != null
+            && session != null
+            && mover.hasCurrentOwnership(session);
+    return new SlotsReport(group, isLeader, records.getOwnership(), progress);
   }
 
   private ProcessConfiguration getConfiguration() {

@@ -23,6 +23,12 @@ final class SlotActions {
       case AdminAction.AbortMove abort -> mover.abortMove(abort.moveId(), result::complete);
       case AdminAction.ClaimSlots claim ->
           mover.claimSlots(claim.orphanedSlots(), claim.lostGroups(), result::complete);
+      case AdminAction.ResolveDisputes resolution ->
+          mover.resolveDisputes(resolution.lostGroups(), result::complete);
+      case AdminAction.AnnounceGroups(int limit) -> {
+        mover.raiseGroupIdLimit(limit);
+        result.complete(RequestResult.accept("the group id limit is at least " + limit));
+      }
     }
     return result
         .completeOnTimeout(

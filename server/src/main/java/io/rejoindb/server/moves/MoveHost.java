@@ -3,6 +3,7 @@ package io.rejoindb.server.moves;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -53,6 +54,7 @@ public final class MoveHost implements MovePort {
     this.topology = topology;
     this.records = records;
     SlotMover mover = records.createMover(topology.getOwnGroup(), this);
+    topology.addClaimListener(mover::onHintsChanged);
     connector.accept(
         Purpose.MOVE,
         channel ->
@@ -77,11 +79,23 @@ public final class MoveHost implements MovePort {
   }
 
   @Override
-  public List<GroupId> listGroups() {
-    // Before gossip has arrived, the topology takes a removed group for the owner of its initial
-    // slots.
-    var removedGroups = topology.getLayout().changes().removedGroups();
-    return topology.listGroups().stream().filter(group -> !removedGroups.contains(group)).toList();
+  public int getGroupIdLimit() {
+    return topology.getGroupIdLimit();
+  }
+
+  @Override
+  public void raiseGroupIdLimit(int limit) {
+    topology.raiseGroupIdLimit(limit);
+  }
+
+  @Override
+  public boolean isRemoved(GroupId group) {
+    return topology.getLayout().isRemoved(group);
+  }
+
+  @Override
+  public List<SlotClaim> listOwnerHints() {
+    return topology.getViews().stream().flatMap(view -> view.listOwnedClaims().stream()).toList();
   }
 
   @Override

@@ -24,7 +24,9 @@ import io.rejoindb.simulation.kernel.SeededRandom;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -64,6 +66,8 @@ public final class GroupLinks implements MovePort {
   private final SeededRandom random;
   private final ClusterLayout layout;
   private final Map<GroupId, ServingHosts> hostsByGroup = new TreeMap<>();
+  private final Map<GroupId, GroupView> viewsByGroup = new TreeMap<>();
+  private final Set<GroupId> unreachableGroups = new TreeSet<>();
   private Settings settings;
   private int requestCount;
   private int viewCount;
@@ -88,6 +92,19 @@ public final class GroupLinks implements MovePort {
     settings = new Settings(0, 0, settings.scanBytes);
   }
 
+  /** While {@code group} is unreachable, each request that arrives there fails. */
+  public void setReachable(GroupId group, boolean isReachable) {
+    if (isReachable) {
+      unreachableGroups.remove(group);
+    } else {
+      unreachableGroups.add(group);
+    }
+  }
+
+  public boolean hasUnreachableGroups() {
+    return !unreachableGroups.isEmpty();
+  }
+
   void addGroup(GroupId group, ServingHosts hosts) {
     hostsByGroup.put(group, hosts);
   }
@@ -97,6 +114,7 @@ public final class GroupLinks implements MovePort {
     MemberAddress leader = new MemberAddress(layout.getMemberName(group, 0), OTHER_GROUP_ADDRESS);
     GroupView view =
         new GroupView(group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims);
+    viewsByGroup.put(group, view);
     hostsByGroup.forEach((other, hosts) -> {
       if (!other.equals(group)) {
         hosts
@@ -136,9 +154,27 @@ public final class GroupLinks implements MovePort {
     environment.loop().schedule(random.drawLogUniform(REPLY_TIMEOUT / 10, REPLY_TIMEOUT), fail);
   }
 
-  @Override
   public List<GroupId> listGroups() {
     return layout.getGroups();
+  }
+
+  @Override
+  public int getGroupIdLimit() {
+    return layout.getGroupIdLimit();
+  }
+
+  /** Every simulated process has the current layout. */
+  @Override
+  public void raiseGroupIdLimit(int limit) {}
+
+  @Override
+  public boolean isRemoved(GroupId group) {
+    return layout.isRemoved(group);
+  }
+
+  @Override
+  public List<SlotClaim> listOwnerHints() {
+    return viewsByGroup.values().stream().flatMap(view -> view.listOwnedClaims().stream()).toList();
   }
 
   @Override
@@ -173,7 +209,7 @@ public final class GroupLinks implements MovePort {
       GroupId group, int number, byte[] bytes, Consumer<MoveReply> callback) {
     ServingHost leader = getHosts(group).drawLeader(random);
     environment.trace().recordMessage("link", () -> number + " arrives at " + leader);
-    if (leader == null) {
+    if (leader == null || unreachableGroups.contains(group)) {
       callback.accept(MoveReply.Status.UNAVAILABLE);
     } else {
       leader

@@ -308,7 +308,12 @@ public final class ServingHost implements LocalReplica {
   }
 
   void receiveView(GroupView otherView, long delay) {
-    process.schedule(delay, () -> topology.mergeView(otherView));
+    process.schedule(
+        delay,
+        () -> {
+          topology.mergeView(otherView);
+          mover.onHintsChanged();
+        });
   }
 
   void drainConnections(long timeout) {

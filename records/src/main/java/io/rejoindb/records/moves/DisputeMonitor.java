@@ -1,0 +1,99 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stops serving the slots that another group owns too, as when a group that was declared lost
+ * returns. It commits nothing, because gossip can be outdated, so both groups keep their rows.
+ *
+ * <p>A hint with a higher epoch suffices. Any other hint is normal for a moment after a move, and
+ * counts only once its group has confirmed it in a report.
+ */
+final class DisputeMonitor {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final MoveContext context;
+  private final Map<GroupId, BitSet> hintedSlotsByGroup = new TreeMap<>();
+  private final Map<GroupId, BitSet> reportedSlotsByGroup = new TreeMap<>();
+  private final Set<GroupId> polledGroups = new TreeSet<>();
+
+  DisputeMonitor(MoveContext context) {
+    this.context = context;
+  }
+
+  /** Returns whether another group owns slots after a forced recovery, a restore or a claim. */
+  static boolean mayHaveDisputes(MovePort port, GroupId group) {
+    return port.listOwnerHints().stream()
+        .anyMatch(hint ->
+            !hint.owner().equals(group) && hint.epoch() >= OwnershipConfirmer.EPOCH_INCREMENT);
+  }
+
+  /** Must be called after each change of the committed ownership or of the hints. */
+  void updateDisputes() {
+    SlotOwnership own = context.getCommittedOwnership();
+    BitSet disputed = new BitSet();
+    hintedSlotsByGroup.clear();
+    for (SlotClaim hint : context.listOwnerHints()) {
+      for (int slot = hint.slots().first(); slot <= hint.slots().last(); slot++) {
+        if (own.needsConfirmation()
+            || !own.ownsSlot(slot)
+            || SlotAssignment.isSupersededByAdoption(hint.epoch(), own.getEpoch(slot))) {
+          continue;
+        }
+        hintedSlotsByGroup.computeIfAbsent(hint.owner(), _ -> new BitSet()).set(slot);
+        // The last view of a removed group stays in gossip for as long as any process runs.
+        if (hint.epoch() > own.getEpoch(slot) && !context.port.isRemoved(hint.owner())) {
+          disputed.set(slot);
+        }
+      }
+    }
+    reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
+    hintedSlotsByGroup.forEach((group, hinted) -> {
+      BitSet reported = reportedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet());
+      reported.and(hinted);
+      disputed.or(reported);
+      if (polledGroups.add(group)) {
+        context.writer.scheduleTask(CHECK_INTERVAL_NANOS, () -> pollGroup(group));
+      }
+    });
+    context.writer.setDisputedSlots(SlotSet.ofBits(disputed));
+  }
+
+  private void pollGroup(GroupId group) {
+    if (!hintedSlotsByGroup.containsKey(group)) {
+      polledGroups.remove(group);
+      return;
+    }
+    SlotOwnership initial = context.getCommittedOwnership();
+    context.sendRequest(
+        group,
+        context.createSurvey(),
+        reply -> {
+          if (reply instanceof MoveReply.Report report) {
+            reportedSlotsByGroup.put(group, findDuplicatedSlots(initial, report.ownership()));
+          }
+          polledGroups.remove(group);
+          updateDisputes();
+        });
+  }
+
+  /** A slot that has had one epoch here since {@code initial} cannot have moved meanwhile. */
+  private BitSet findDuplicatedSlots(SlotOwnership initial, SlotOwnership other) {
+    SlotOwnership own = context.getCommittedOwnership();
+    BitSet duplicated = new BitSet();
+    initial.getOwnedSlots().intersect(other.getOwnedSlots()).toBits().stream()
+        .filter(slot -> !other.needsConfirmation() && own.getEpoch(slot) == initial.getEpoch(slot))
+        .forEach(duplicated::set);
+    return duplicated;
+  }
+}

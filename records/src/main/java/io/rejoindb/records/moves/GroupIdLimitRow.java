@@ -1,0 +1,27 @@
+package io.rejoindb.records.moves;
+
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import java.nio.ByteBuffer;
+
+/**
+ * The row with the highest group id limit that a leader of a recovered history has known. A later
+ * leader thus waits for the same groups, whatever its own files list. Earlier builds ignore it.
+ */
+final class GroupIdLimitRow {
+  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'g'));
+
+  private GroupIdLimitRow() {}
+
+  /** Raises the stored limit to at least {@code limit}, and returns the result. */
+  static int raiseLimit(KeyspaceWriter keyspace, int limit) {
+    byte[] row = SlotRows.readRow(keyspace, KEY);
+    int storedLimit = row == null ? 0 : ByteBuffer.wrap(row).getInt();
+    if (limit > storedLimit) {
+      SlotRows.insertRow(keyspace, KEY, ByteBuffer.allocate(Integer.BYTES).putInt(limit).array());
+    }
+    return Math.max(limit, storedLimit);
+  }
+}
