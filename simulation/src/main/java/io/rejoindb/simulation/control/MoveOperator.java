@@ -27,10 +27,11 @@ import java.util.function.Consumer;
 
 /**
  * Starts and aborts moves at any leader, deposed ones too, and claims the slots that a forced
- * recovery has orphaned.
+ * recovery has orphaned. It also names groups as lost that are not, in claims that must fail.
  */
 public final class MoveOperator {
   private static final long END_TIMEOUT = 120 * SECOND;
+  private static final long CLAIM_TIMEOUT = 10 * SECOND;
   private static final long POLL_INTERVAL = 100 * MILLISECOND;
   private static final int MAX_ADJACENT_SLOT_COUNT = 2;
 
@@ -48,6 +49,7 @@ public final class MoveOperator {
   private final double abortProbability;
   private int remainingMoveCount = 30;
   private boolean isStopped;
+  private boolean hasNamedLostGroup;
 
   public MoveOperator(Environment environment, GroupLinks links) {
     this.environment = environment;
@@ -72,6 +74,12 @@ public final class MoveOperator {
 
   public void stop() {
     isStopped = true;
+    // A killed leader never answers its claim. Any other has answered by then.
+    environment
+        .loop()
+        .schedule(
+            CLAIM_TIMEOUT,
+            () -> links.listGroups().forEach(group -> links.setReachable(group, true)));
   }
 
   /**
@@ -89,6 +97,49 @@ public final class MoveOperator {
   }
 
   /**
+   * Tells {@code group}, which is starting to confirm its slots, that one of two unreachable groups
+   * is lost. After the refusal both return, that one last.
+   */
+  public void nameLostGroupInRefusedClaim(GroupId group) {
+    List<GroupId> others = listOtherGroups(group);
+    if (isStopped || hasNamedLostGroup || others.size() < 2 || random.nextBoolean()) {
+      return;
+    }
+    hasNamedLostGroup = true;
+    GroupId lostGroup = random.drawElement(others);
+    others.forEach(other -> links.setReachable(other, false));
+    Runnable reconnect =
+        () ->
+            others.forEach(other ->
+                environment
+                    .loop()
+                    .schedule(
+                        other.equals(lostGroup) ? SECOND : 0,
+                        () -> links.setReachable(other, true)));
+    ServingHost leader = links.getHosts(group).drawLeader(random);
+    if (leader == null) {
+      reconnect.run();
+      return;
+    }
+    leader
+        .getMover()
+        .claimSlots(
+            SlotSet.EMPTY,
+            List.of(lostGroup),
+            result -> {
+              recordResult(Action.CLAIM_SLOTS, group, "without group " + lostGroup, result);
+              reconnect.run();
+            });
+  }
+
+  /** Claims slots of a group that serves, and names it as lost. All faults must have ended. */
+  public void claimSlotsOfLiveGroup() {
+    GroupId group = random.drawElement(links.listGroups());
+    claimSlots(group, drawSlots(), List.of(random.drawElement(listOtherGroups(group))));
+    environment.loop().runFor(POLL_INTERVAL);
+  }
+
+  /**
    * Waits until no move is left and each slot has one owner. Only if {@code mayClaim} does the
    * operator help.
    */
@@ -100,6 +151,7 @@ public final class MoveOperator {
         callLeader(group, leader -> ownerships.put(group, leader.getOwnership()));
       }
       if (ownerships.size() == links.listGroups().size()
+          && !links.hasUnreachableGroups()
           && ownerships.values().stream().noneMatch(SlotOwnership::needsConfirmation)) {
         SlotCoverage coverage = SlotCoverage.compute(ownerships);
         if (coverage.isExact()
@@ -133,9 +185,7 @@ public final class MoveOperator {
   }
 
   private void startMove(GroupId source) {
-    GroupId target =
-        random.drawElement(
-            links.listGroups().stream().filter(group -> !group.equals(source)).toList());
+    GroupId target = random.drawElement(listOtherGroups(source));
     callLeader(
         source,
         leader -> {
@@ -170,7 +220,14 @@ public final class MoveOperator {
   }
 
   private void claimSlots(SlotSet slots) {
-    GroupId group = random.drawElement(links.listGroups());
+    claimSlots(random.drawElement(links.listGroups()), slots, List.of());
+  }
+
+  private List<GroupId> listOtherGroups(GroupId group) {
+    return links.listGroups().stream().filter(other -> !other.equals(group)).toList();
+  }
+
+  private void claimSlots(GroupId group, SlotSet slots, List<GroupId> lostGroups) {
     callLeader(
         group,
         leader ->
@@ -178,7 +235,7 @@ public final class MoveOperator {
                 .getMover()
                 .claimSlots(
                     slots,
-                    List.of(),
+                    lostGroups,
                     result -> recordResult(Action.CLAIM_SLOTS, group, slots, result)));
   }
 

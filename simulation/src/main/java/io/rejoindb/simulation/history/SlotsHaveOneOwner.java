@@ -10,7 +10,9 @@ import io.rejoindb.simulation.invariant.BeyondFaultBound;
 import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.model.ModelState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,10 @@ final class SlotsHaveOneOwner {
   /** The releases that no group has acquired yet. */
   private final Map<String, Freeze> releasesByPartition = new HashMap<>();
 
+  /** Includes the releases that a forced history has lost. */
+  private final Set<Freeze> committedReleases = new HashSet<>();
+
+  private final NewestCopyIsServed newestCopyIsServed = new NewestCopyIsServed();
   private boolean hasForcedHistory;
 
   void addPath(CommittedPath path) {
@@ -61,6 +67,7 @@ final class SlotsHaveOneOwner {
         checkOnlyOwner(path, step, partition);
         state = transferPartition(path, step, state, partition);
       }
+      newestCopyIsServed.checkStep(path, step, newestPaths.values());
     }
     ModelState liveState = state.expireKeys(step.clockMillis);
     for (String partition : ModelState.PARTITIONS) {
@@ -110,12 +117,18 @@ final class SlotsHaveOneOwner {
     if (previous.ownsSlot(slot)) {
       Freeze release = requireNonNull(findFreeze(step.ownership, slot));
       releasesByPartition.put(partition, release);
+      committedReleases.add(release);
       frozenStates.put(release, path.getLastStep().getState());
       return state.replacePartition(partition, ModelState.EMPTY);
     }
     Freeze freeze = findFreeze(previous, slot);
     Freeze release = releasesByPartition.remove(partition);
-    if (!hasForcedHistory && (release == null || !release.equals(freeze))) {
+    boolean hasRelease =
+        hasForcedHistory
+            ? committedReleases.contains(freeze)
+                || requireNonNull(step.ownership.findAssignment(slot)).isAdopted()
+            : release != null && release.equals(freeze);
+    if (!hasRelease) {
       throw Violation.createFor(
           this,
           "group %s acquires %s at %s, but its committed release is %s"

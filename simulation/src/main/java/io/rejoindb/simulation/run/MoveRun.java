@@ -89,6 +89,7 @@ final class MoveRun {
     environment.loop().runFor(SETTLING_TIME);
     boolean wasForced = load.getHistory().hasForcedHistory();
     operator.requireEndOfMoves(wasForced);
+    operator.claimSlotsOfLiveGroup();
     load.finishRun();
     return wasForced ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
   }
@@ -148,6 +149,9 @@ final class MoveRun {
     ownership.moves().forEach(move -> environment.counters().increment(move.step()));
     proposer.workload.aimRequests(leader);
     operator.aimCommand(proposer.id);
+    if (ownership.needsConfirmation()) {
+      environment.loop().schedule(0, () -> operator.nameLostGroupInRefusedClaim(proposer.id));
+    }
     Participant target = random.drawElement(participants);
     if (random.drawChance(aimProbability)) {
       target.faults.aimFault();

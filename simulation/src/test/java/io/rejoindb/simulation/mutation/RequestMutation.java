@@ -190,6 +190,11 @@ enum RequestMutation {
       "false"),
   MOVE_IS_IGNORED_BY_A_FORCED_HISTORY(
       "SlotsHaveOneOwner", "moves.MoveSession", "keyspace.startsHistory()", "false"),
+  MOVE_CLAIM_DOES_NOT_ASK_A_LOST_GROUP(
+      "SlotsHaveOneOwner",
+      "moves.GroupSurvey",
+      "return skippedGroups.contains(group);",
+      "return skippedGroups.contains(group) || (!context.claimedSlots.isEmpty() && isLost.test(group));"),
   MOVE_IS_A_CHANGE_IN_THE_FEED(
       "FeedReproducesTheStore",
       "keyspace.SlotRows",
