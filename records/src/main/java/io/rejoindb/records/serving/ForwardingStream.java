@@ -16,7 +16,7 @@ public final class ForwardingStream {
     /** Returns null if the client is not authenticated. */
     ForwardedRequest.@Nullable ClientAttributes findAttributes();
 
-    /** Closes the connection, and sends no further reply. */
+    /** Closes the connection, and sends no reply from the first unanswered request on. */
     void abort();
   }
 

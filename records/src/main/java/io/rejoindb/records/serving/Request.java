@@ -302,7 +302,7 @@ public final class Request {
   }
 
   /** Returns whether this is an {@code EXEC} whose {@code WATCH} this process has executed. */
-  boolean hasLocalWatch() {
+  private boolean hasLocalWatch() {
     return body.watchSet() != null && body.watchSet().isStarted();
   }
 
@@ -411,7 +411,12 @@ public final class Request {
   void refuseExecution(Reply error) {
     markRefused(error);
     discardReply();
-    reply = error;
+    reply = replaceWatchedRedirection(error);
+  }
+
+  /** A client would repeat a redirected transaction at a member where it watches nothing. */
+  Reply replaceWatchedRedirection(Reply error) {
+    return hasLocalWatch() && RequestSequence.isRedirection(error) ? Reply.NULL_ARRAY : error;
   }
 
   /** Returns whether the last {@link #execute} computed no reply. */

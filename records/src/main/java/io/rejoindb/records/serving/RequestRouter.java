@@ -54,6 +54,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return Reply.error("NOTAPPLIED this group does not own slot " + slot);
     }
 
+    /** Returns the answer to a read that {@code redirection} sends to this group's leader. */
+    default Reply adaptReadRedirection(Request read, Reply redirection) {
+      return redirection;
+    }
+
     /**
      * Returns the result of {@link Forwarder#findStream}, if the connection's requests may be
      * forwarded.
@@ -181,6 +186,21 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   /** Returns whether no request is unfinished and no callback is due. */
   public boolean isIdle() {
     return submitted.isEmpty() && held.isEmpty() && !isSubmissionPaused && !isSlotPollScheduled;
+  }
+
+  /** Redirects the reads in flight if another member leads. Only {@link #close} may follow. */
+  public void redirectUnfinishedReads() {
+    IntFunction<Reply> redirection = submitted.isEmpty() ? null : locator.findRedirection();
+    if (redirection == null) {
+      return;
+    }
+    ArrayDeque<E> reads = new ArrayDeque<>();
+    for (int count = submitted.size(); count > 0; count--) {
+      E exchange = submitted.remove();
+      Request request = exchange.getRequest();
+      (request.isWrite() || request.isDone() ? submitted : reads).add(exchange);
+    }
+    refuseAll(reads, redirection);
   }
 
   /** Answers every unfinished request with an error, and ignores the record service from now on. */
@@ -415,6 +435,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       Reply error = replyForSlot.apply(request.getSlot());
       if (RequestSequence.isRedirection(error)) {
         request.markRedirected(replyForSlot);
+        error = request.isWrite() ? error : connection.adaptReadRedirection(request, error);
       }
       answerWithError(exchange, error);
     }
@@ -424,11 +445,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     Request request = exchange.getRequest();
     if (RequestSequence.isNotApplied(error)) {
       request.completeWithError(error);
-    } else if (request.hasLocalWatch() && RequestSequence.isRedirection(error)) {
-      // A client would repeat the transaction at the new leader, where it watches nothing.
-      exchange.setReply(Reply.NULL_ARRAY);
     } else {
-      exchange.setReply(error);
+      exchange.setReply(request.replaceWatchedRedirection(error));
     }
   }
 

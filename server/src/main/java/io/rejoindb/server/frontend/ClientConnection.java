@@ -8,9 +8,9 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.serving.ForwardingStream;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.RequestRouter;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.server.transport.Channels;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +42,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final BulkDetector bulkDetector;
   private final LoopSelector loopSelector;
   private final ForwardingClient forwarding;
+  private final GracefulClose gracefulClose;
 
   private volatile ConnectionLoop loop;
   private RequestRouter<Exchange> router;
@@ -49,6 +50,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private long receivedBytes;
   private long lastProgressNanos;
 
+  private boolean hasWritten;
+  private boolean hasEndedRequests;
   private boolean hasInputEnded;
   private boolean isAdvancing;
   private boolean isAdvanceRequested;
@@ -78,10 +81,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
     writer =
-        new ReplyWriter(channel, client, output, pipelineRefusal::withholdReply, this::advance);
+        new ReplyWriter(
+            channel,
+            client,
+            output,
+            pipelineRefusal::withholdReply,
+            this::startFutureReply,
+            this::advance);
     stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
     forwarding = new ForwardingClient(client, this::abort);
+    gracefulClose = new GracefulClose(channel, context.options().stallTimeout());
     router = createRouter();
     loopSelector = new LoopSelector(context.loops(), id, bulkDetector, this::mayMove);
   }
@@ -151,7 +161,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   /** Reads produce their replies only when these can be sent, which bounds their memory. */
   @Override
   public boolean canAcceptReplies() {
-    writer.encodeReadyReplies(loop.getMetrics());
+    try {
+      writer.encodeReadyReplies(loop.getMetrics());
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // The caller is a task that serves other connections too.
+      channel.pipeline().fireExceptionCaught(failure);
+    }
     return !writer.isBlocked();
   }
 
@@ -172,15 +187,32 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public Reply adaptReadRedirection(Request read, Reply redirection) {
+    return client.readRedirects.adaptRedirection(
+        (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+  }
+
+  @Override
   public @Nullable ForwardingStream findForwardingStream() {
     return forwarding.findStream();
   }
 
+  /** Sends the replies that precede the first unanswered request, and closes the connection. */
   private void abort() {
     if (!isClosed) {
       loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_ABORTED, 1);
-      Channels.closeAtOnce(channel);
+      writer.discardFromFirstUnanswered();
+      endRequests();
     }
+  }
+
+  /** Answers the unfinished requests with errors, and closes the connection after the replies. */
+  private void endRequests() {
+    hasEndedRequests = true;
+    client.isQuitting = true;
+    router.close();
+    client.sequence.endRefusal();
+    advance();
   }
 
   void onLeaderChanged() {
@@ -217,22 +249,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   /** Closes the connection if it has sent all replies and has been silent for {@code idleNanos}. */
   void closeIfIdleFor(long idleNanos) {
     if (writer.isIdle() && loop.getNanos() - lastProgressNanos >= idleNanos) {
-      channel.close();
+      client.isQuitting = true;
+      advance();
     }
   }
 
-  /** Answers the unfinished requests with errors, and closes the connection. */
+  /**
+   * Answers the unfinished requests with errors, and closes the connection. One that has written
+   * stays open while its client takes the replies, so the caller must repeat the call.
+   */
   void closeWithErrors() {
-    if (router.hasForwardedRequests()) {
+    if (!hasEndedRequests && router.hasForwardedRequests()) {
       abort();
-      return;
+    } else if (!hasEndedRequests) {
+      router.redirectUnfinishedReads();
+      endRequests();
     }
-    router.close();
-    client.sequence.endRefusal();
-    writer.encodeReadyReplies(loop.getMetrics());
-    client.isQuitting = true;
-    output.flush();
-    channel.close();
+    if (!hasWritten || gracefulClose.isStalled(loop.getNanos() - lastProgressNanos)) {
+      channel.close();
+    }
   }
 
   private RequestRouter<Exchange> createRouter() {
@@ -291,12 +326,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
           .loops()
           .recordWork(loop, byteCount / ConnectionLoops.BYTES_PER_WORK_UNIT, lastProgressNanos);
     }
+    if (client.isQuitting) {
+      // The client may read nothing until the socket has taken the rest of its pipeline.
+      reader.discardInput();
+    }
     input.trimReservation();
     pipelineRefusal.scheduleCheck();
     flowControl.applyLimits();
     boolean isFinishing = client.isQuitting || (hasInputEnded && !reader.hasInput());
     if (isFinishing && writer.isIdle()) {
-      channel.close();
+      closeAfterReplies();
       return;
     }
     ConnectionLoop target = loopSelector.findMoveTarget(loop);
@@ -307,6 +346,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     } else if (router.isIdle() && reader.isBetweenRequests() && writer.shrinkQueue()) {
       // That replaces the router, whose queues have grown as well.
       moveToLoop(loop);
+    }
+  }
+
+  /** The socket has taken every reply. Losing that of a write would make the client repeat it. */
+  private void closeAfterReplies() {
+    if (hasWritten && !hasInputEnded) {
+      gracefulClose.start();
+    } else {
+      channel.close();
     }
   }
 
@@ -346,13 +394,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void startExchange(Exchange exchange) {
     writer.addExchange(exchange);
-    CompletableFuture<Reply> futureReply = exchange.findFutureReply();
+    hasWritten |=
+        exchange.getSequenceNumber() > 0
+            && (!exchange.hasRequest() || exchange.getRequest().isWrite());
     if (exchange.hasRequest()) {
       if (context.mirror().offerRequest(exchange.getRequest(), lastProgressNanos)) {
         loop.getMetrics().addCount(FrontendCounter.REQUESTS_MIRRORED, 1);
       }
       router.addExchange(exchange);
-    } else if (futureReply != null) {
+    } else if (!exchange.isOrdered()) {
+      startFutureReply(exchange);
+    }
+  }
+
+  private void startFutureReply(Exchange exchange) {
+    CompletableFuture<Reply> futureReply = exchange.startFutureReply();
+    if (futureReply != null) {
       futureReply.thenAcceptAsync(
           reply -> {
             exchange.setReply(reply);
@@ -386,7 +443,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   private boolean mayMove() {
-    return client.role != null && !pipelineRefusal.isActive() && !router.isRefusing();
+    return client.role != null
+        && !client.isQuitting
+        && !pipelineRefusal.isActive()
+        && !router.isRefusing();
   }
 
   private void moveToLoop(ConnectionLoop target) {

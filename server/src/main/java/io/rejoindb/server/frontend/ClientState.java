@@ -19,6 +19,7 @@ final class ClientState {
   final ConnectionMemory memory;
   final RequestSequence sequence;
   final Transaction transaction;
+  final ReadRedirects readRedirects;
 
   RespVersion version = RespVersion.RESP2;
 
@@ -55,6 +56,7 @@ final class ClientState {
     memory = ConnectionMemory.open(context.memoryBudget());
     sequence = new RequestSequence(memory.replies());
     transaction = new Transaction(memory.requests());
+    readRedirects = new ReadRedirects(context.topology());
     reset();
   }
 
@@ -67,6 +69,7 @@ final class ClientState {
     passwordEntry = null;
     name = "";
     followsStandby = false;
+    readRedirects.setReadOnly(false);
     sessionCheck.resetCheck(null, null);
   }
 

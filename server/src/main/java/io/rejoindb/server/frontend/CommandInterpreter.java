@@ -14,6 +14,7 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
@@ -110,16 +111,29 @@ final class CommandInterpreter {
     return switch (command.kind()) {
       case TRANSACTION_CONTROL, ALWAYS -> command.handler().execute(client, words);
       case NO_TRANSACTION, HANDSHAKE -> rejectWithinTransaction(command.name());
-      case ORDINARY ->
-          client.transaction.queueAction(
-              // Replies are merged after later commands have run, which UNWATCH must not
-              // affect.
-              () ->
-                  command.name().equals("unwatch")
-                      ? Reply.OK
-                      : command.handler().executeInTransaction(client, words),
-              Request.computeSize(words.values()));
+      case ORDINARY -> queueLocalCommand(command, words);
     };
+  }
+
+  /**
+   * The command runs when the replies are merged, after later commands. So {@code UNWATCH} must not
+   * affect those, and their {@code AUTH} or {@code RESET} must not change its role.
+   */
+  private Exchange queueLocalCommand(LocalCommand command, LocalArguments words) {
+    AccessRole queuedRole = client.role;
+    Supplier<Reply> action =
+        () -> {
+          AccessRole currentRole = client.role;
+          client.role = queuedRole;
+          try {
+            return command.handler().executeInTransaction(client, words);
+          } finally {
+            client.role = currentRole;
+          }
+        };
+    return client.transaction.queueAction(
+        command.name().equals("unwatch") ? () -> Reply.OK : action,
+        Request.computeSize(words.values()));
   }
 
   private Exchange interpretDataCommand(Command command, byte[][] arguments) {

@@ -21,8 +21,8 @@ final class ConnectionCommands {
         LocalCommand.create("quit", -1, Kind.ALWAYS, (client, _) -> executeQuit(client)),
         LocalCommand.create("reset", 1, Kind.ALWAYS, (client, _) -> executeReset(client)),
         // Followers redirect reads in either mode, so that every read is linearizable.
-        LocalCommand.createNoOp("readonly", 1),
-        LocalCommand.createNoOp("readwrite", 1),
+        LocalCommand.create("readonly", 1, (client, _) -> setReadOnly(client, true)),
+        LocalCommand.create("readwrite", 1, (client, _) -> setReadOnly(client, false)),
         LocalCommand.createNoOp("asking", 1),
         LocalCommand.create(
             "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> client.transaction.begin()),
@@ -49,6 +49,11 @@ final class ConnectionCommands {
       return createAttributeError("Client names");
     }
     client.name = name;
+    return Reply.OK;
+  }
+
+  private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
+    client.readRedirects.setReadOnly(isReadOnly);
     return Reply.OK;
   }
 

@@ -76,18 +76,19 @@ final class ConnectionLoop {
    */
   void executeForEach(Consumer<ClientConnection> action) {
     if (isUsed && !eventLoop.isShuttingDown()) {
-      eventLoop.execute(() -> List.copyOf(connections).forEach(action));
+      new NettyTaskLoop(eventLoop).execute(() -> List.copyOf(connections).forEach(action));
     }
   }
 
   /** Runs {@code action} on this loop, unless {@code connection} has left it by then. */
   void executeIfPresent(ClientConnection connection, Runnable action) {
     if (!eventLoop.isShuttingDown()) {
-      eventLoop.execute(() -> {
-        if (connections.contains(connection)) {
-          action.run();
-        }
-      });
+      new NettyTaskLoop(eventLoop)
+          .execute(() -> {
+            if (connections.contains(connection)) {
+              action.run();
+            }
+          });
     }
   }
 }

@@ -23,6 +23,11 @@ final class Errors {
     return Reply.error("MOVED " + slot + " " + address.host() + ":" + address.port());
   }
 
+  /** Returns the {@code ASK} that corresponds to {@code MOVED}, and any other error unchanged. */
+  static Reply convertToAsk(Reply.SimpleError error) {
+    return Reply.error(error.message().replaceFirst("^MOVED", "ASK"));
+  }
+
   static Reply createNoPermission(AccessRole role, String commandName) {
     return Reply.error(
         "NOPERM User %s has no permissions to run the '%s' command"

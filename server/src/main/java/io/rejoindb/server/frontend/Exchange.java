@@ -10,6 +10,7 @@ import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class Exchange implements RequestRouter.Exchange {
 
   private final @Nullable Request request;
   private @Nullable ReplyMapper replyMapper;
-  private final @Nullable CompletableFuture<Reply> futureReply;
+  private @Nullable Supplier<CompletableFuture<Reply>> futureReply;
 
   private @Nullable Reply reply;
   private RespVersion version = RespVersion.RESP2;
@@ -42,13 +43,14 @@ final class Exchange implements RequestRouter.Exchange {
   private @Nullable Reservation reservation;
   private long localReplyBytes;
   private boolean isRefusal;
+  private boolean isOrdered = true;
   private long sequenceNumber;
   private int commandIndex = CommandStatistics.UNKNOWN_INDEX;
 
   private Exchange(
       @Nullable Request request,
       @Nullable ReplyMapper replyMapper,
-      @Nullable CompletableFuture<Reply> futureReply) {
+      @Nullable Supplier<CompletableFuture<Reply>> futureReply) {
     this.request = request;
     this.replyMapper = replyMapper;
     this.futureReply = futureReply;
@@ -69,6 +71,13 @@ final class Exchange implements RequestRouter.Exchange {
 
   /** Creates an exchange whose reply another thread computes. The future must not fail. */
   static Exchange ofFutureReply(CompletableFuture<Reply> futureReply) {
+    Exchange exchange = ofOrderedReply(() -> futureReply);
+    exchange.isOrdered = false;
+    return exchange;
+  }
+
+  /** Like {@link #ofFutureReply}, but it starts only when the earlier exchanges have finished. */
+  static Exchange ofOrderedReply(Supplier<CompletableFuture<Reply>> futureReply) {
     return new Exchange(null, null, futureReply);
   }
 
@@ -121,6 +130,11 @@ final class Exchange implements RequestRouter.Exchange {
     return request != null && request.findFeedRequest() == null;
   }
 
+  /** Returns whether a future reply must wait for the earlier exchanges. */
+  boolean isOrdered() {
+    return isOrdered;
+  }
+
   boolean hasRequest() {
     return request != null;
   }
@@ -130,8 +144,11 @@ final class Exchange implements RequestRouter.Exchange {
     return requireNonNull(request, "the exchange has no request");
   }
 
-  @Nullable CompletableFuture<Reply> findFutureReply() {
-    return futureReply;
+  /** Starts to compute a future reply. Returns null if there is none, or if it has started. */
+  @Nullable CompletableFuture<Reply> startFutureReply() {
+    Supplier<CompletableFuture<Reply>> supplier = futureReply;
+    futureReply = null;
+    return supplier == null ? null : supplier.get();
   }
 
   /** Returns the reply if it is known. */

@@ -200,8 +200,8 @@ public final class Frontend {
   /**
    * Ends all connections, once leadership has moved. Each keeps getting replies and redirections
    * until it falls silent. After {@code timeout}, unfinished requests get an error that says
-   * whether they may have been applied. The future completes when the port and all connections are
-   * closed.
+   * whether they may have been applied, and a connection that has written stays open only while its
+   * client takes the replies. The future completes when the port and all connections are closed.
    */
   public CompletableFuture<Boolean> drain(Duration timeout) {
     CompletableFuture<Boolean> drained = new CompletableFuture<>();

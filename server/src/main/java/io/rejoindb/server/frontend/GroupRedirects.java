@@ -16,8 +16,7 @@ final class GroupRedirects {
 
   /** Like {@link #createRedirect}, with {@code ASK}, which leaves a client's slot map unchanged. */
   static Reply createOneTimeRedirect(ClientState client, int slot, GroupId group) {
-    Reply.SimpleError redirect = (Reply.SimpleError) createRedirect(client, slot, group);
-    return Reply.error(redirect.message().replaceFirst("^MOVED", "ASK"));
+    return Errors.convertToAsk((Reply.SimpleError) createRedirect(client, slot, group));
   }
 
   /** Gossip may know a later owner than {@code loggedOwner}, or not yet that the slot has left. */

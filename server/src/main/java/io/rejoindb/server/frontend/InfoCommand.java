@@ -16,20 +16,21 @@ final class InfoCommand implements LocalCommand.Handler {
   @Override
   public Exchange execute(ClientState client, LocalArguments arguments) {
     List<String> requested = arguments.getKeywordsFrom(1);
-    Map<String, List<String>> sections = selectSections(client.context, requested);
-    if (!isSelected(KEYSPACE, requested)) {
-      return Exchange.ofReply(formatSections(sections));
-    }
-    CompletableFuture<Reply> reply =
-        client
-            .context
-            .replica()
-            .fetchUsage()
-            .thenApply(usage -> {
-              usage.ifPresent(value -> sections.put(KEYSPACE, describeKeyspace(value)));
-              return formatSections(sections);
-            });
-    return reply.isDone() ? Exchange.ofReply(reply.join()) : Exchange.ofFutureReply(reply);
+    return isSelected(KEYSPACE, requested)
+        ? Exchange.ofOrderedReply(() -> fetchSections(client.context, requested))
+        : Exchange.ofReply(executeInTransaction(client, arguments));
+  }
+
+  private static CompletableFuture<Reply> fetchSections(
+      FrontendContext context, List<String> requested) {
+    Map<String, List<String>> sections = selectSections(context, requested);
+    return context
+        .replica()
+        .fetchUsage()
+        .thenApply(usage -> {
+          usage.ifPresent(value -> sections.put(KEYSPACE, describeKeyspace(value)));
+          return formatSections(sections);
+        });
   }
 
   /** Omits the keyspace section, which may need a disk read. */

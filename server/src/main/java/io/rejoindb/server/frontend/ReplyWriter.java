@@ -6,6 +6,7 @@ import io.rejoindb.records.reply.ReplyEncoder;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.transport.Channels;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Queues the exchanges of one connection, and encodes their replies in order and in slices. */
@@ -19,6 +20,7 @@ final class ReplyWriter {
   private final ClientState client;
   private final OutputQueue output;
   private final Predicate<Exchange> isReplyWithheld;
+  private final Consumer<Exchange> onReplyAwaited;
   private final Runnable onSliceEncoded;
 
   private final ReplyEncoder encoder = new ReplyEncoder();
@@ -32,18 +34,21 @@ final class ReplyWriter {
   private boolean isSliceRunning;
 
   /**
-   * {@code onSliceEncoded} runs when a slice of a streamed reply has been added to {@code output}.
+   * {@code onReplyAwaited} runs whenever the oldest exchange is found without a reply. {@code
+   * onSliceEncoded} runs when a slice of a streamed reply has been added to {@code output}.
    */
   ReplyWriter(
       Channel channel,
       ClientState client,
       OutputQueue output,
       Predicate<Exchange> isReplyWithheld,
+      Consumer<Exchange> onReplyAwaited,
       Runnable onSliceEncoded) {
     this.channel = channel;
     this.client = client;
     this.output = output;
     this.isReplyWithheld = isReplyWithheld;
+    this.onReplyAwaited = onReplyAwaited;
     this.onSliceEncoded = onSliceEncoded;
   }
 
@@ -96,7 +101,11 @@ final class ReplyWriter {
     for (Exchange head; !isSliceRunning && (head = exchanges.peek()) != null; ) {
       if (!isReplyStarted) {
         Reply reply = head.findReply();
-        if (reply == null || isReplyWithheld.test(head)) {
+        if (reply == null) {
+          onReplyAwaited.accept(head);
+          return;
+        }
+        if (isReplyWithheld.test(head)) {
           return;
         }
         nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
@@ -115,6 +124,17 @@ final class ReplyWriter {
       }
       encoder.encodeSlice(chunk, chunk.writableBytes());
       removeFinishedExchange();
+    }
+  }
+
+  /** Drops the first request that has no reply, and every exchange behind it. */
+  void discardFromFirstUnanswered() {
+    long answeredCount =
+        exchanges.stream()
+            .takeWhile(each -> !each.hasRequest() || each.findReply() != null)
+            .count();
+    while (exchanges.size() > answeredCount) {
+      exchanges.removeLast().release();
     }
   }
 

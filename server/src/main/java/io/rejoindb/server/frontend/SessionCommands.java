@@ -75,7 +75,7 @@ final class SessionCommands {
   }
 
   private static Exchange executeWatermark(FrontendContext context) {
-    return Exchange.ofFutureReply(
+    return Exchange.ofOrderedReply(() ->
         context.replica().fetchWatermark().thenApply(watermark -> toReply(context, watermark)));
   }
 

@@ -21,6 +21,9 @@ final class Transaction {
   private static final Reply QUEUED = Reply.simpleString("QUEUED");
   private static final int MAX_SIZE_BYTES = RequestLimits.DEFAULT.maxRequestBytes();
 
+  /** They all run in one call on an event loop, which can be the core's. */
+  private static final int MAX_ACTION_COUNT = 256;
+
   private sealed interface QueuedCommand {}
 
   private record QueuedRequest(Request request) implements QueuedCommand {}
@@ -33,6 +36,7 @@ final class Transaction {
   private @Nullable WatchSet watchSet;
   private long sizeBytes;
   private long watchedBytes;
+  private int actionCount;
   private boolean hasFailed;
 
   /** The reply to {@code EXEC} once the queue and the watched keys have been dropped. */
@@ -123,6 +127,14 @@ final class Transaction {
   }
 
   Exchange queueAction(Supplier<Reply> action, long actionBytes) {
+    if (++actionCount > MAX_ACTION_COUNT) {
+      markFailed();
+      return Exchange.ofReply(
+          Reply.error(
+              "ERR the transaction exceeds the limit of "
+                  + MAX_ACTION_COUNT
+                  + " connection commands"));
+    }
     return queueCommand(new QueuedAction(action), actionBytes);
   }
 
@@ -146,6 +158,7 @@ final class Transaction {
     queue = null;
     unwatchKeys();
     sizeBytes = 0;
+    actionCount = 0;
     hasFailed = false;
   }
 

@@ -253,10 +253,10 @@ final class DataMember implements Member {
   }
 
   @Override
-  public void drainClients(Duration timeout) {
+  public void drainClients(Duration timeout, Duration deliveryTimeout) {
     if (!drained) {
       drained = true;
-      awaitIgnoringFailure(frontend.drain(timeout), timeout.multipliedBy(2));
+      awaitIgnoringFailure(frontend.drain(timeout), timeout.plus(deliveryTimeout));
       awaitIgnoringFailure(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
     }
   }

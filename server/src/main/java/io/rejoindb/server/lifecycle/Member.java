@@ -35,8 +35,9 @@ interface Member extends MetricSources {
   default void onPasswordsChanged() {}
 
   /**
-   * Answers what is in flight, and redirects clients until they have left or the timeout ends. Only
-   * the first call has an effect.
+   * Answers what is in flight, and redirects clients until they have left or the timeout ends. It
+   * then waits up to {@code deliveryTimeout} for clients that are still receiving replies. Only the
+   * first call has an effect.
    */
-  default void drainClients(Duration timeout) {}
+  default void drainClients(Duration timeout, Duration deliveryTimeout) {}
 }

@@ -27,6 +27,10 @@ final class Supervisor {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How much longer a stop waits for clients that are still receiving the replies of writes. */
+  private static final Duration REPLY_DELIVERY_TIMEOUT = Duration.ofSeconds(60);
+
   private static final Duration FAILURE_DRAIN_TIMEOUT = Duration.ofMillis(200);
 
   private final Node node;
@@ -84,7 +88,7 @@ final class Supervisor {
       return new Signal.Exit(ExitCode.VOLUME_FAILED, describeFailure(failure));
     } finally {
       node.getCoreHost().stopCores();
-      member.drainClients(FAILURE_DRAIN_TIMEOUT);
+      member.drainClients(FAILURE_DRAIN_TIMEOUT, FAILURE_DRAIN_TIMEOUT);
       listeners.close();
     }
   }
@@ -217,7 +221,7 @@ final class Supervisor {
     while (isLeading() && System.nanoTime() < deadlineNanos) {
       Thread.sleep(RETRY_INTERVAL);
     }
-    member.drainClients(DRAIN_TIMEOUT);
+    member.drainClients(DRAIN_TIMEOUT, REPLY_DELIVERY_TIMEOUT);
   }
 
   private static boolean beginShutdown(Replica replica) {

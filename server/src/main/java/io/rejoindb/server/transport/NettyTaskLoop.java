@@ -8,13 +8,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * An event loop as the request path sees it. Two instances for one event loop are equal. Once the
- * event loop has shut down, tasks are dropped: workers may report results at any time.
+ * event loop has shut down, tasks are dropped: workers may report results at any time. What a task
+ * throws goes to the process's uncaught exception handler, since others may wait for the task.
  */
 public record NettyTaskLoop(EventLoop eventLoop) implements TaskLoop {
   @Override
   public void execute(Runnable task) {
     try {
-      eventLoop.execute(task);
+      eventLoop.execute(() -> runTask(task));
     } catch (RejectedExecutionException rejection) {
       rethrowUnlessShutDown(rejection);
     }
@@ -30,11 +31,23 @@ public record NettyTaskLoop(EventLoop eventLoop) implements TaskLoop {
   @Override
   public ScheduledTask scheduleTask(long delayNanos, Runnable task) {
     try {
-      var timer = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+      var timer = eventLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
       return () -> timer.cancel(false);
     } catch (RejectedExecutionException rejection) {
       rethrowUnlessShutDown(rejection);
       return () -> {};
+    }
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
+      if (handler == null) {
+        throw failure;
+      }
+      handler.uncaughtException(Thread.currentThread(), failure);
     }
   }
 

@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.resp.Reply;
@@ -101,6 +102,19 @@ class HandshakeTest extends FrontendTestBase {
             client.callAll("AUTH " + getPassword(AccessRole.ADMINISTRATOR), "DBSIZE", "FLUSHALL"))
         .containsExactly("OK", "1", "OK");
     assertThat(client.callAll("RESET", "GET b").getLast()).startsWith("-NOAUTH");
+  }
+
+  @Test
+  void queuedCommandHasTheRoleOfItsTransaction() throws IOException {
+    startServer(FrontendFixture.LONG_TIMEOUTS, true);
+    client.call("AUTH readonly " + getPassword(AccessRole.READ_ONLY));
+
+    // Without a leader the transaction is held, so RESET runs before it.
+    client.send("MULTI", "GET b", "SLOWLOG GET", "EXEC", "RESET");
+    await().until(() -> server.getCount(FrontendCounter.HOLDS) > 0);
+    server.replica.startServing();
+
+    assertThat(client.receive(5).get(3)).startsWith("[nil, -NOPERM");
   }
 
   @Test

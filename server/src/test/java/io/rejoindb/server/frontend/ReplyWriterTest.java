@@ -15,7 +15,7 @@ class ReplyWriterTest extends FrontendTestBase {
     ClientState state = new ClientState(0, server.frontend.getContext(), "client");
     EmbeddedChannel channel = new EmbeddedChannel();
     OutputQueue output = new OutputQueue(channel, state.memory.output(), () -> false, () -> {});
-    ReplyWriter writer = new ReplyWriter(channel, state, output, _ -> false, () -> {});
+    ReplyWriter writer = new ReplyWriter(channel, state, output, _ -> false, _ -> {}, () -> {});
     WeakReference<byte[]> value = addLargeReply(writer, state);
     writer.encodeReadyReplies(new FrontendMetrics());
     assertThat(writer.isBlocked()).isTrue();

@@ -10,7 +10,12 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest extends FrontendTestBase {
   private static final String MOVED_TO_NEW_LEADER = "-MOVED 3300 127.0.0.1:7003";
@@ -146,6 +151,67 @@ class RoutingTest extends FrontendTestBase {
 
     assertThat(client.receive()).startsWith("-UNKNOWNOUTCOME ");
     assertThat(client.receive()).startsWith("-NOTAPPLIED ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void deliversTheReplyOfAWriteBehindLargeRepliesWhenDrainTimesOut(int readCount)
+      throws IOException {
+    startLeader();
+    RespSocket observer = server.connect();
+    observer.call("SET b " + "x".repeat(1 << 20));
+    List<String> commands = new ArrayList<>(Collections.nCopies(readCount, "GET b"));
+    commands.add("INCR c");
+    client.send(commands.toArray(String[]::new));
+    await().pollInSameThread().until(() -> observer.call("EXISTS c").equals("1"));
+    server.setLeader("orders-0-1");
+
+    var drained = server.frontend.drain(Duration.ZERO);
+    assertThatThrownBy(observer::receive).isInstanceOf(EOFException.class);
+    // A closed socket would answer this with a reset, and discard its output.
+    client.send("PING");
+
+    assertThat(client.receive(readCount))
+        .allMatch(reply -> reply.length() == 1 << 20 || reply.equals(MOVED_TO_NEW_LEADER));
+    assertThat(client.receive()).isEqualTo("1");
+    assertThat(drained).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void drainEndsIfAClientDoesNotReadTheReplyOfItsWrite() throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(
+        new FrontendOptions(minute, minute, Duration.ofMillis(200), 10, 64 << 20, 1), false);
+    server.replica.startServing();
+    client.call("SET b " + "x".repeat(8 << 20));
+    client.send("GET b", "INCR c");
+
+    assertThat(server.frontend.drain(Duration.ZERO)).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void watermarkCoversTheWriteBeforeItInAPipeline() throws IOException {
+    startLeader();
+    client.call("SET b 0");
+
+    var replies = client.callAll("SET b 1", "RJ.WATERMARK");
+
+    assertThat(replies).containsExactly("OK", client.call("RJ.WATERMARK"));
+  }
+
+  @Test
+  void followerAnswersReadsAfterReadOnlyWithAsk() throws IOException {
+    startFollower();
+    server.setLeader("orders-0-1");
+
+    assertThat(client.callAll("READONLY", "GET b", "DBSIZE", "GET a", "SET b 1"))
+        .containsExactly(
+            "OK",
+            "-ASK 3300 127.0.0.1:7003",
+            "-MOVED 0 127.0.0.1:7003",
+            "-MOVED 15495 127.0.0.1:7009",
+            MOVED_TO_NEW_LEADER);
+    assertThat(client.callAll("READWRITE", "GET b")).endsWith(MOVED_TO_NEW_LEADER);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.IOException;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,34 @@ class TransactionTest extends FrontendTestBase {
     assertThat(replies.get(2)).startsWith("-");
     assertThat(replies.get(3)).startsWith("-EXECABORT");
     assertThat(replies.get(4)).isEqualTo("nil");
+  }
+
+  @Test
+  void abortsAfterTooManyConnectionCommands() throws IOException {
+    client.call("MULTI");
+
+    var replies = client.callAll(Collections.nCopies(257, "INFO all").toArray(String[]::new));
+
+    assertThat(replies.subList(0, 256)).containsOnly("QUEUED");
+    assertThat(replies.getLast()).contains("limit of 256 connection commands");
+    assertThat(client.call("EXEC")).startsWith("-EXECABORT");
+    assertThat(client.callAll("MULTI", "PING", "EXEC")).endsWith("[PONG]");
+  }
+
+  @Test
+  void abortsIfLeadershipLeftAndReturnedBehindARedirectedWrite() throws IOException {
+    client.call("WATCH b");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+    // The unfinished command keeps the pipeline open.
+    client.sendRaw("SET c 1\r\nMUL");
+    assertThat(client.receive()).startsWith("-MOVED");
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
+
+    client.sendRaw("TI\r\nSET b 1\r\nEXEC\r\n");
+
+    assertThat(client.receive(3)).containsExactly("OK", "QUEUED", "nil");
   }
 
   @Test
