@@ -221,7 +221,7 @@ public final class HeavyInputRunner {
     }
   }
 
-  private static void runConcurrently(int connectionCount, Traffic traffic)
+  static void runConcurrently(int connectionCount, Traffic traffic)
       throws IOException, InterruptedException {
     Callable<Boolean> task =
         () -> {
