@@ -13,5 +13,5 @@ failed command's reads are forgotten.
 
 **Cost.** A transaction of very many aggregates holds up to 2.5 KiB more for each.
 
-**Test.** `TransactionLimitsTest`: `smallAggregatesDoNotCountThePendingRowsOfTheirSlot`, `streamedAggregatesCountOnlyTheirOwnPendingRows`,
+**Test.** `TransactionLimitsTest`: `aggregatesCountOnlyTheirOwnPendingRows`,
 `streamedValuesDoNotCountAsRead` and `dataThatACommandOnlyInspectsIsNotHeldAfterIt`.

@@ -8,9 +8,10 @@
 
 **Fix.** When a command succeeds, the overlay frees the versions that it has replaced, if they are newer than the enclosing savepoint. It frees
 only what `ChangeCoalescer` would drop, by the same predicate, so entries and the change feed are unchanged. A failed command also gives
-back the staged bytes that it had counted.
+back the staged bytes that it had counted. The first version of the fix missed repeated `COPY`s: their values were all staged, and so all
+counted. A fork now stages nothing if its replaced values would exceed the limit.
 
-**Cost.** The previous version still counts while the command that replaces it runs. So does each staged value of over 128 KiB, since it is in the log
+**Cost.** The previous version still counts while the command that replaces it runs. So does each argument of over 128 KiB, since it is in the log
 before the transaction runs.
 
 **Test.** `TransactionLimitsTest.repeatedUpdatesOfOneValueCountOnce`, `stagedValuesOfFailedCommandsDoNotCount`, and `StoredDataTrafficTest`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.Workers;
+import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,14 @@ class TransactionLimitsTest {
     assertThat(replica.call("GETRANGE {t}a 0 125")).isEqualTo("\u00ff".repeat(125) + "\0");
     assertThat(replica.log.subList(entryCount, replica.log.size()))
         .allMatch(entry -> entry.payload().length < 200_000);
+  }
+
+  @Test
+  void repeatedCopiesToOneKeyCountOnce() {
+    replica.call("SETRANGE {t}a 999999 x");
+    assertNoErrors(Collections.nCopies(50, "COPY {t}a {t}b REPLACE"));
+    assertThat(replica.call("GETRANGE {t}b 999998 -1")).isEqualTo("\0x");
+    assertThat(replica.countRows(RowFamily.CHUNK)).isEqualTo(16);
   }
 
   @Test
@@ -58,28 +67,19 @@ class TransactionLimitsTest {
     assertThat(TestConnection.format(replies.getLast())).isEqualTo("1");
   }
 
+  /** With the longer values, the second element of each aggregate is streamed. */
   @ParameterizedTest
   @CsvSource({
-    "MSET {t}a%1$d %2$s {t}b%1$d %2$s, MGET {t}a%1$d {t}b%1$d",
-    "HSET {t}h a%1$d %2$s b%1$d %2$s, HMGET {t}h a%1$d b%1$d"
+    "MSET, MGET, 100",
+    "HSET {t}h, HMGET {t}h, 100",
+    "MSET, MGET, 600",
+    "HSET {t}h, HMGET {t}h, 600"
   })
-  void smallAggregatesDoNotCountThePendingRowsOfTheirSlot(String write, String read) {
+  void aggregatesCountOnlyTheirOwnPendingRows(String write, String read, int valueBytes) {
     List<String> commands = new ArrayList<>();
     for (int index = 0; index < 3000; index++) {
-      Collections.addAll(commands, write.formatted(index, "v".repeat(100)), read.formatted(index));
-    }
-    assertNoErrors(commands);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "MSET {t}a%1$d %2$s {t}b%1$d %2$s, MGET {t}a%1$d {t}b%1$d",
-    "HSET {t}h a%1$d %2$s b%1$d %2$s, HMGET {t}h a%1$d b%1$d"
-  })
-  void streamedAggregatesCountOnlyTheirOwnPendingRows(String write, String read) {
-    List<String> commands = new ArrayList<>();
-    for (int index = 0; index < 2000; index++) {
-      Collections.addAll(commands, write.formatted(index, "v".repeat(600)), read.formatted(index));
+      commands.add(write + " {t}a%1$d %2$s {t}b%1$d %2$s".formatted(index, "v".repeat(valueBytes)));
+      commands.add(read + " {t}a%1$d {t}b%1$d".formatted(index));
     }
     assertNoErrors(commands);
   }

@@ -10,7 +10,9 @@ import io.rejoindb.records.store.RowOverlay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,12 @@ public final class ChunkWriter {
 
   private static final class ForkState {
     final List<LargeValue> writtenValues = new ArrayList<>();
+    final Set<Long> writtenIds = new HashSet<>();
     long writtenBytes;
+
+    /** The size of the values that the fork has written and deleted again. */
+    long replacedBytes;
+
     boolean hasUnstagedValue;
     boolean hasDeletedAllValues;
 
@@ -117,10 +124,11 @@ public final class ChunkWriter {
   /** Stores {@code content}, without writing a chunk if it has been staged. */
   ChunkedValue writeValue(int slot, byte[] content) {
     ChunkedValue staged = takeStagedValue(slot, content);
+    ChunkedValue value = staged != null ? staged : writeRange(allocateValue(slot, 0), 0, content);
     if (forkState != null) {
       forkState.addValue(new LargeValue(slot, content), staged != null);
+      forkState.writtenIds.add(value.id());
     }
-    ChunkedValue value = staged != null ? staged : writeRange(allocateValue(slot, 0), 0, content);
     overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.CREATED, value.id()));
     return value;
   }
@@ -162,8 +170,14 @@ public final class ChunkWriter {
     stagedValues.addAll(values);
   }
 
-  List<LargeValue> listValuesToStage() {
-    return requireNonNull(forkState).hasUnstagedValue ? forkState.writtenValues : List.of();
+  /**
+   * A staged value counts as written even if the request replaces it. So nothing is staged if the
+   * replaced values exceed the {@code remainingBytes} of the request's limit.
+   */
+  List<LargeValue> listValuesToStage(long remainingBytes) {
+    return requireNonNull(forkState).hasUnstagedValue && forkState.replacedBytes <= remainingBytes
+        ? forkState.writtenValues
+        : List.of();
   }
 
   void mergeStagingState(ChunkWriter forkWriter) {
@@ -195,6 +209,9 @@ public final class ChunkWriter {
   }
 
   void deleteValue(ChunkedValue value) {
+    if (forkState != null && forkState.writtenIds.remove(value.id())) {
+      forkState.replacedBytes += value.length();
+    }
     ChunkedValue stored = value.withSlot(toStoredSlot.applyAsInt(value.slot()));
     for (int index = 0; index < value.getChunkCount(); index++) {
       overlay.deleteRow(stored.getChunkKey(index));

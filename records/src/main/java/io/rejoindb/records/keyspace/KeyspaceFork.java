@@ -90,7 +90,10 @@ public final class KeyspaceFork {
 
   /** Returns the large values that the fork stored, or none if all of them were staged. */
   public List<LargeValue> listValuesToStage() {
-    return needsMerge() ? requireNonNull(writer).getChunks().listValuesToStage() : List.of();
+    ForkWriter result = requireNonNull(writer);
+    return needsMerge()
+        ? result.getChunks().listValuesToStage(result.getRemainingWriteBytes())
+        : List.of();
   }
 
   /**

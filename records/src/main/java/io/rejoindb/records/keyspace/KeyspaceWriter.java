@@ -48,6 +48,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
 
   private final CreationLog creationLog = new CreationLog(undoActions::push);
+  private boolean hasWriteLimit = true;
   private long requestStartBytes;
   private long requestSavepoint;
   private long innermostSavepoint;
@@ -190,6 +191,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   public void beginRequest(@Nullable ReplyResources replyResources) {
     super.beginRequest(replyResources);
     overlay.beginTransaction();
+    hasWriteLimit = true;
     requestStartBytes = overlay.getOpenBytes();
     requestSavepoint = overlay.createSavepoint();
     innermostSavepoint = requestSavepoint;
@@ -234,7 +236,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
    * written bytes does not apply: no smaller request could delete the record.
    */
   public void deleteIfExpired(byte[] key) {
-    requestStartBytes = Long.MAX_VALUE;
+    hasWriteLimit = false;
     runCommand(true, () -> Reply.integer(getVersion(key)));
   }
 
@@ -373,8 +375,15 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     checkWrittenBytes();
   }
 
+  /** Returns how many more bytes the current request may write. */
+  long getRemainingWriteBytes() {
+    return hasWriteLimit
+        ? RecordLimits.MAX_WRITTEN_BYTES - (overlay.getOpenBytes() - requestStartBytes)
+        : Long.MAX_VALUE;
+  }
+
   private void checkWrittenBytes() {
-    if (overlay.getOpenBytes() - requestStartBytes > RecordLimits.MAX_WRITTEN_BYTES) {
+    if (getRemainingWriteBytes() < 0) {
       throw RecordLimits.createWriteLimitError();
     }
   }

@@ -45,10 +45,12 @@ record CachedScans(
     try (RowCursor rows = storedScans.apply(list.getRange(), ScanOrder.ASCENDING)) {
       while (isListable && rows.advance()) {
         keys.add(rows.getKey());
-        values.add(rows.getValue());
         isListable =
             keys.size() <= KeyList.MAX_KEY_COUNT
-                && values.getLast().length <= RowCache.MAX_VALUE_BYTES;
+                && rows.getValueLength() <= RowCache.MAX_VALUE_BYTES;
+        if (isListable) {
+          values.add(rows.getValue());
+        }
       }
     }
     byte[] encoded = isListable ? list.encodeKeys(keys) : null;
