@@ -98,10 +98,17 @@ public final class StoredDataTraffic {
     for (Step request : requests) {
       runSteps(List.of(request));
     }
-    // Each pipeline has several retries, which one fetch covers.
+    // Among small writes, the retries of a pipeline are in different tasks of one fetch.
+    Step smallWrite = Step.expectLine("+OK", "SET", getKey(1), 1);
     runConcurrently(
         requests.size(),
-        index -> List.of(requests.get(index), requests.get((index + 7) % requests.size())));
+        first ->
+            createSteps(
+                64,
+                index ->
+                    index % 16 == 0
+                        ? requests.get((first + index) % requests.size())
+                        : smallWrite));
   }
 
   private void readExpiringHashes() throws IOException, InterruptedException {
