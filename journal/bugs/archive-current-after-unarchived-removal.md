@@ -6,7 +6,7 @@ Found by an independent test of the backup tools, on real processes.
 
 **Cause.** It looked only at the groups of the present layout. In the latest backup, the removed group still owned its slots.
 
-**Fix.** No archive continues a backup that has a removed group, so the archiver reports `waiting for a backup`, and takes one.
+**Fix.** No archive continues a backup from before a removal, so the archiver reports `waiting for a backup`, and takes one.
 
 **Cost.** One incremental backup after each removal.
 

@@ -1,11 +1,17 @@
 package io.rejoindb.acceptance.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.ClockFaults;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.ProcessGateway;
+import io.rejoindb.admin.status.MemberState;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.cli.backup.ClusterBackup;
 import io.rejoindb.cli.backup.RestorePoint;
 import io.rejoindb.cli.transfer.RecordRestore;
 import io.rejoindb.cli.transfer.RecordSelection;
@@ -17,6 +23,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -105,6 +113,62 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aBackupRefusesASourceThatRestartedOnAnotherGroupsVolume() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    for (int count = 0; count < 100; count++) {
+      client.execute(Commands.set(HIGH_KEY, "1"));
+    }
+    MemberName source = findFollower(GROUP);
+    MemberName volumeOwner = findFollower(new GroupId(1));
+    ProcessGateway gateway = cluster.getAdmin().getGateway();
+    Observation earlierStatus = gateway.observe(source, gateway.readAddresses().get(source));
+    cluster.getProcess(volumeOwner).stop();
+    cluster.kill(List.of(source));
+    cluster.getVolumes().swapVolumes(source, volumeOwner);
+    cluster.start(source);
+    cluster.waitUntil(
+        GROUP,
+        status ->
+            status.members().stream().anyMatch(member -> member.state() == MemberState.REFUSED));
+    var outdatedGateway =
+        (ProcessGateway)
+            Proxy.newProxyInstance(
+                ProcessGateway.class.getClassLoader(),
+                new Class<?>[] {ProcessGateway.class},
+                (_, method, arguments) ->
+                    method.getName().equals("observe") && arguments[0].equals(source)
+                        ? earlierStatus
+                        : method.invoke(gateway, arguments));
+
+    createBackupInProcess(new AdminClient(cluster.getConfig(), outdatedGateway), _ -> {});
+
+    assertThat(exportRecords("--backup=" + backups)).contains(LOW_KEY);
+  }
+
+  @Test
+  void aBackupContinuesAfterTheClusterSecretHasChanged() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    Path secretFile = cluster.getConfig().getSecrets().getClusterSecretFile();
+
+    createBackupInProcess(
+        cluster.getAdmin(),
+        line -> {
+          if (line.startsWith("Group 0:")) {
+            assertThatCode(
+                    () -> {
+                      cluster.killAll();
+                      Files.writeString(secretFile, UUID.randomUUID() + "\n");
+                      cluster.startAll();
+                    })
+                .doesNotThrowAnyException();
+          }
+        });
+
+    assertThat(backups.resolve("backup-000001/group-1")).exists();
+  }
+
+  @Test
   void aRepeatedExportHasTheWritesSinceTheFailedRun() throws Exception {
     startCluster(2, Cli.getLauncher());
     Path directory = clusters.createDirectory();
@@ -147,13 +211,8 @@ class RestoreCompletenessTest {
   void aLeaderWhoseClockIsAheadArchivesNoFutureTimeWhileAFollowerIsDown() throws Exception {
     ClockFaults clocks = new ClockFaults(clusters.createDirectory(), Cli.getLauncher());
     startCluster(1, clocks.getLauncher());
-    MemberName leader = cluster.waitForLeader(GROUP);
-    clocks.setSkew(leader, SKEW);
-    cluster.kill(
-        cluster.getLayout().getMembers(GROUP).stream()
-            .filter(name -> !name.equals(leader))
-            .limit(1)
-            .toList());
+    clocks.setSkew(cluster.waitForLeader(GROUP), SKEW);
+    cluster.kill(List.of(findFollower(GROUP)));
     client.execute(Commands.set(HIGH_KEY, "1"));
     startArchiver();
     client.execute(Commands.set(LOW_KEY, "1"));
@@ -196,6 +255,22 @@ class RestoreCompletenessTest {
 
   private void createBackup() throws Exception {
     Cli.assertSucceeds("backup", configOption, "--directory=" + backups);
+  }
+
+  private void createBackupInProcess(AdminClient admin, Consumer<String> progress)
+      throws Exception {
+    var _ =
+        ClusterBackup.createBackup(
+            admin, backups, new ClusterBackup.Options(1, 1L << 30, LocalCluster.TIMEOUT, progress));
+  }
+
+  /** Returns the member that a first backup takes as its source. */
+  private MemberName findFollower(GroupId group) {
+    MemberName leader = cluster.waitForLeader(group);
+    return cluster.getLayout().getMembers(group).stream()
+        .filter(name -> !name.equals(leader))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Also removes the checksum, which the manifest of an earlier release lacks. */

@@ -3,7 +3,6 @@ package io.rejoindb.cli.backup;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
-import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -15,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -79,7 +80,13 @@ public final class ClusterArchiver {
 
   private void superviseGroups(ExecutorService threads) throws IOException, InterruptedException {
     String backupName = "";
+    Future<?> backup = CompletableFuture.completedFuture(false);
     while (true) {
+      // Read before the latest backup, so that a backup which has just ended is not repeated.
+      boolean isBackupRunning = !backup.isDone();
+      if (backup.state() == Future.State.FAILED) {
+        throw new IllegalStateException("the backup has failed", backup.exceptionNow());
+      }
       backupName = readLatestBackup(backupName);
       boolean needsBackup = false;
       boolean haveAllStarted = true;
@@ -93,17 +100,24 @@ public final class ClusterArchiver {
         haveAllStarted &= task.archiver.hasStarted();
         needsBackup |= !task.archiver.continuesBackup(findLatestBackup(group));
       }
-      try {
-        if (needsBackup && haveAllStarted) {
-          options
-              .progress()
-              .accept("Wrote " + ClusterBackup.createBackup(admin, backups, options).name());
-        }
-      } catch (AdminException | ConfigException | IOException | UncheckedIOException failure) {
-        waitAfterFailure(failure);
+      if (needsBackup && haveAllStarted && !isBackupRunning) {
+        backup = threads.submit(this::tryCreateBackup);
       }
       Thread.sleep(POLL_INTERVAL);
       reloadConfig();
+    }
+  }
+
+  /** Runs on its own thread, so that the groups stay supervised and the secrets current. */
+  private boolean tryCreateBackup() throws InterruptedException {
+    try {
+      options
+          .progress()
+          .accept("Wrote " + ClusterBackup.createBackup(admin, backups, options).name());
+      return true;
+    } catch (AdminException | ConfigException | IOException | UncheckedIOException failure) {
+      waitAfterFailure(failure);
+      return false;
     }
   }
 
@@ -151,14 +165,13 @@ public final class ClusterArchiver {
   }
 
   /**
-   * Returns null if no archive can continue the latest backup. That includes a backup with a group
-   * that was removed since, whose release of its slots may never have been archived.
+   * Returns null if no archive can continue the latest backup. That includes a backup from before
+   * the removal of a group, whose release of its slots may never have been archived.
    */
   private @Nullable GroupBackup findLatestBackup(GroupId group) {
     BackupManifest manifest = latestManifest;
-    ClusterLayout layout = admin.getConfig().getLayout();
-    if (manifest == null
-        || manifest.groups().stream().map(GroupBackup::group).anyMatch(layout::isRemoved)) {
+    Set<GroupId> removedGroups = admin.getConfig().getLayout().changes().removedGroups();
+    if (manifest == null || !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
       return null;
     }
     return manifest.findGroup(group).filter(backup -> backup.ownership() != null).orElse(null);

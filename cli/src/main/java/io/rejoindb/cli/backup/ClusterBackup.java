@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
@@ -17,6 +18,7 @@ import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
@@ -61,6 +63,9 @@ public final class ClusterBackup {
    */
   public record Options(
       int parallelism, long bytesPerSecond, Duration groupTimeout, Consumer<String> progress) {}
+
+  /** What a group's copy must include. */
+  private record CommittedPrefix(HistoryId historyId, LogIndex lastIndex) {}
 
   private static final int MAX_TIME_REQUEST_COUNT = 10;
 
@@ -163,13 +168,13 @@ public final class ClusterBackup {
             previousName,
             previous == null ? null : previous.findGroup(group).orElse(null));
     RetryDeadline deadline = new RetryDeadline(options.groupTimeout(), options.progress());
-    LogIndex requiredIndex = waitForCommitIndex(group, deadline);
+    CommittedPrefix required = waitForCommittedPrefix(group, deadline);
     for (int attempt = 0; ; attempt++) {
       try {
         // A follower that is a heartbeat behind gets a few attempts before the next one is tried.
         MemberStatus source =
             selectSource(admin.getGroupStatus(group), copy.previous(), attempt / 3);
-        GroupBackup backup = correctTime(copyFrom(source, copy, requiredIndex, deadline));
+        GroupBackup backup = correctTime(copyFrom(source, copy, required, deadline));
         options
             .progress()
             .accept(
@@ -183,24 +188,43 @@ public final class ClusterBackup {
     }
   }
 
-  private LogIndex waitForCommitIndex(GroupId group, RetryDeadline deadline) {
+  private CommittedPrefix waitForCommittedPrefix(GroupId group, RetryDeadline deadline) {
     while (true) {
-      Optional<LogIndex> commitIndex = admin.observeGroup(group).findConfirmedCommitIndex();
-      if (commitIndex.isPresent()) {
-        return commitIndex.get();
+      Optional<CommittedPrefix> prefix = findCommittedPrefix(group);
+      if (prefix.isPresent()) {
+        return prefix.get();
       }
       deadline.waitForRetry(
           "group " + group + " to answer with a leader and a majority of its voters");
     }
   }
 
+  private Optional<CommittedPrefix> findCommittedPrefix(GroupId group) {
+    GroupView view = admin.observeGroup(group);
+    return view.findConfirmedCommitIndex()
+        .map(index ->
+            new CommittedPrefix(
+                requireNonNull(view.findLeader().orElseThrow().report().history()).id(), index));
+  }
+
   private GroupBackup copyFrom(
-      MemberStatus source, GroupCopy copy, LogIndex requiredIndex, RetryDeadline deadline)
+      MemberStatus source, GroupCopy copy, CommittedPrefix required, RetryDeadline deadline)
       throws IOException {
     try (ImageSource image = images.openImage(source.name(), requireNonNull(source.address()))) {
-      if (requiredIndex.isAfter(image.getManifest().log().lastIndex())) {
+      // The source may have restarted on any volume since its status.
+      HistoryId historyId = image.getManifest().historyId();
+      CommittedPrefix expected =
+          historyId.equals(required.historyId())
+              ? required
+              : findCommittedPrefix(copy.group()).orElse(required); // After a forced recovery.
+      if (!historyId.equals(expected.historyId())) {
         throw new ImageUnavailableException(
-            source.name() + " has not applied index " + requiredIndex + " yet");
+            "%s has a volume of history %s, not of %s"
+                .formatted(source.name(), historyId.value(), expected.historyId().value()));
+      }
+      if (expected.lastIndex().isAfter(image.getManifest().log().lastIndex())) {
+        throw new ImageUnavailableException(
+            source.name() + " has not applied index " + expected.lastIndex() + " yet");
       }
       RateLimiter limiter = new RateLimiter(options.bytesPerSecond());
       return copy.copyImage(

@@ -9,8 +9,10 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.PortableSettings;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.disk.PrivateFiles;
 import io.rejoindb.testbed.cluster.Directories;
@@ -69,7 +71,7 @@ public final class ClusterRestore {
     if (settings == null && point.manifest().settings() != null) {
       settings = new PortableSettings(point.manifest().settings());
     }
-    ClusterLayout layout = renameLayout(point.manifest().layout(), options.clusterName());
+    ClusterLayout layout = renameLayout(addRemovedGroups(point), options.clusterName());
     try {
       ClusterConfig config =
           ConfigCreator.createCluster(
@@ -118,6 +120,25 @@ public final class ClusterRestore {
               return group;
             });
     TextFiles.syncDirectory(volumes);
+  }
+
+  /**
+   * Returns the layout of the backup, and as removed groups those that were added later and have
+   * passed their slots on. A configuration that lacks a recipient of slots counts as outdated.
+   */
+  private static ClusterLayout addRemovedGroups(RestorePoint point) throws IOException {
+    ClusterLayout layout = point.manifest().layout();
+    int firstId = layout.getGroupIdLimit();
+    int idLimit = firstId;
+    for (GroupId group : layout.getGroups()) {
+      for (SlotAssignment assignment : point.readOwnership(group).assignments()) {
+        idLimit = Math.max(idLimit, requireNonNullElse(assignment.recipient(), group).value() + 1);
+      }
+    }
+    for (int id = firstId; id < idLimit; id++) {
+      layout = layout.withAddedGroups(1).withoutGroup(new GroupId(id));
+    }
+    return layout;
   }
 
   private static ClusterLayout renameLayout(ClusterLayout layout, @Nullable String name) {

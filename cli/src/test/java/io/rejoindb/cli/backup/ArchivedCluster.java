@@ -158,7 +158,11 @@ final class ArchivedCluster implements AutoCloseable {
           repository.readManifest(backupName).findGroup(id).orElseThrow());
     }
 
-    private void setOwnership(SlotOwnership updated, double seconds) throws IOException {
+    SlotOwnership getOwnership() {
+      return ownership;
+    }
+
+    void setOwnership(SlotOwnership updated, double seconds) throws IOException {
       ownership = updated;
       commitEntry(seconds, keyspace -> keyspace.setOwnership(updated, SlotSet.ALL));
       archiveAt(seconds);

@@ -7,6 +7,7 @@ import io.rejoindb.cli.transfer.RecordExport;
 import io.rejoindb.cli.transfer.RecordSelection;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -75,13 +76,7 @@ class MovedSlotsRestoreTest {
     Directories.copyTree(backups, outdatedCopy);
     moveSlots(5.5);
     try (PortRange unusedPorts = PortRange.reserve(64)) {
-      ClusterConfig config =
-          ClusterRestore.restoreCluster(
-                  RestorePoint.select(backups, ArchivedCluster.toInstant(7)),
-                  directory.resolve("restored"),
-                  new ClusterRestore.Options(
-                      null, null, unusedPorts.getBasePort(), false, 1, _ -> {}))
-              .config();
+      ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
 
       assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
           .hasMessageContaining("the archive of group 2 does not cover");
@@ -93,6 +88,29 @@ class MovedSlotsRestoreTest {
           .as("with the file of an earlier release")
           .hasMessageContaining("the archive of group 2 does not cover");
     }
+  }
+
+  @Test
+  void aGroupThatSlotsPassedThroughAfterTheBackupIsRestoredAsRemoved() throws IOException {
+    GroupId laterGroup = new GroupId(3);
+    ArchivedCluster.Group source = cluster.getGroup(0);
+    ArchivedCluster.Group target = cluster.getGroup(1);
+    source.setOwnership(source.getOwnership().assignSlots(MOVED_SLOTS, 1, laterGroup), 3);
+    target.setOwnership(target.getOwnership().assignSlots(MOVED_SLOTS, 2, null), 5);
+    archiveAllGroups(10);
+
+    ClusterLayout layout = restoreConfig(Ports.DEFAULT_BASE_PORT).getLayout();
+
+    assertThat(layout.isRemoved(laterGroup)).isTrue();
+    assertThat(layout.getGroups()).hasSize(3);
+  }
+
+  private ClusterConfig restoreConfig(int basePort) throws IOException {
+    return ClusterRestore.restoreCluster(
+            RestorePoint.select(backups, ArchivedCluster.toInstant(7)),
+            directory.resolve("restored"),
+            new ClusterRestore.Options(null, null, basePort, false, 1, _ -> {}))
+        .config();
   }
 
   private Path restoreVolume(ClusterConfig config, Path source) throws IOException {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
@@ -32,6 +33,8 @@ public final class FrameConnection implements AutoCloseable {
   private final Channel channel;
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
 
+  private volatile long lastReadNanos = System.nanoTime();
+
   private FrameConnection(Channel channel) {
     this.channel = channel;
   }
@@ -39,7 +42,10 @@ public final class FrameConnection implements AutoCloseable {
   /** Starts to collect the frames of {@code channel}, on which none has arrived yet. */
   public static FrameConnection attach(Channel channel) {
     FrameConnection connection = new FrameConnection(channel);
-    channel.pipeline().addLast(connection.new FrameCollector());
+    channel
+        .pipeline()
+        .addLast(connection.new FrameCollector())
+        .addFirst(connection.new ReadObserver());
     channel.closeFuture().addListener(_ -> connection.frames.offer(END_OF_STREAM));
     return connection;
   }
@@ -54,10 +60,15 @@ public final class FrameConnection implements AutoCloseable {
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
-  /** Waits for the next frame and decodes it. */
+  /** Waits for the next frame and decodes it. Each received byte restarts {@code timeout}. */
   <T> T receive(Function<Decoder, T> reader, Duration timeout) throws ImageUnavailableException {
     try {
-      byte[] frame = frames.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      byte[] frame = null;
+      for (long remainingNanos = timeout.toNanos();
+          frame == null && remainingNanos > 0;
+          remainingNanos = lastReadNanos + timeout.toNanos() - System.nanoTime()) {
+        frame = frames.poll(remainingNanos, TimeUnit.NANOSECONDS);
+      }
       if (frame == null) {
         throw new ImageUnavailableException(
             "no frame arrived within " + timeout.toSeconds() + " s");
@@ -88,6 +99,14 @@ public final class FrameConnection implements AutoCloseable {
   public void close() {
     frames.offer(END_OF_STREAM);
     channel.close();
+  }
+
+  private final class ReadObserver extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      lastReadNanos = System.nanoTime();
+      context.fireChannelRead(bytes);
+    }
   }
 
   private final class FrameCollector extends SimpleChannelInboundHandler<ByteBuf> {

@@ -34,6 +34,9 @@ public record LogServer(NodeHandle node, GroupId group) {
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The next request follows the transfer of a reply, which may be this slow. */
+  private static final int MIN_BYTES_PER_SECOND = 16 << 10;
+
   public void acceptChannel(Channel channel) {
     FrameConnection connection = FrameConnection.attach(channel);
     Thread.ofPlatform().name("log-server").daemon().start(() -> serveConnection(connection));
@@ -45,7 +48,9 @@ public record LogServer(NodeHandle node, GroupId group) {
       for (long replyBytes = 0; ; ) {
         ArchiveReply reply =
             computeReply(
-                connection.receive(ArchiveRequest::read, IDLE_TIMEOUT),
+                connection.receive(
+                    ArchiveRequest::read,
+                    IDLE_TIMEOUT.plusSeconds(replyBytes / MIN_BYTES_PER_SECOND)),
                 Math.min(2 * replyBytes, MAX_REPLY_BYTES));
         connection.send(reply, ArchiveReply::write);
         replyBytes = sumBytes(reply.entries());
