@@ -6,7 +6,7 @@ Found by an independent test of the backup tools, on real processes.
 
 **Cause.** The backup ran on the thread that rereads the configuration, and its own connections read the secret once. That thread also starts added groups, and notices a failed one.
 
-**Fix.** The backup has a thread of its own, and each peer connection rereads the secret and the CA file.
+**Fix.** The backup has a thread of its own, and its connections reread the secret.
 
 **Cost.** None.
 

@@ -23,6 +23,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.load.ClusterClients;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,13 @@ class RestoreCompletenessTest {
   void deleteOthersReachesEveryGroupAlthoughTheClientMissedAMove() throws Exception {
     startCluster(2, Cli.getLauncher());
     createBackup();
+    // Each I/O thread loads its own slot map.
+    client =
+        clusters.closeLater(
+            ClusterClients.createBuilder(cluster.getConfig(), null)
+                .timeout(LocalCluster.TIMEOUT)
+                .ioThreadCount(1)
+                .build());
     client.execute(Commands.set(HIGH_KEY, "1"));
     Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
 
@@ -204,6 +212,18 @@ class RestoreCompletenessTest {
     try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
       archiver.waitForOutput("Group 0: current");
       assertThat(backups.resolve("backup-000003")).exists();
+    }
+  }
+
+  @Test
+  void theArchiverIsNotCurrentWhileItsBackupIsDatedInTheFuture() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    createBackup();
+    editManifest(
+        "backup-000001", "(\"time_millis\": )\\d+", "$1" + Instant.now().plus(SKEW).toEpochMilli());
+
+    try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
+      archiver.waitForOutput("Group 0: waiting for its clock to reach the time of the backup");
     }
   }
 

@@ -11,6 +11,7 @@ import io.rejoindb.server.volume.ArchiveRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class GroupArchiver {
 
   /** The latest backup when the group's clock was last set back. Its time may be wrong. */
   private volatile @Nullable GroupBackup outdatedBackup;
+
+  /** The latest backup whose time the group's clock has reached, which {@code --time} selects. */
+  private @Nullable GroupBackup usableBackup;
 
   private String reportedState = "";
   private long caughtUpNanos = System.nanoTime();
@@ -99,7 +103,7 @@ final class GroupArchiver {
                 .filter(recipient -> recipient.value() >= layout.getGroupIdLimit())
                 .map("its slots have moved to group %s, which group-changes lacks"::formatted)
                 .findFirst()
-                .orElse(continuesBackup(latestBackup) ? "current" : "waiting for a backup"));
+                .orElseGet(() -> describeBackup(latestBackup, coveredMillis)));
     long nowNanos = System.nanoTime();
     // The time that a request takes counts toward the next interval.
     Duration delay =
@@ -110,6 +114,20 @@ final class GroupArchiver {
     caughtUpNanos = nowNanos;
     bytesSinceCaughtUp = 0;
     return delay.compareTo(MAX_POLL_DELAY) < 0 ? delay : MAX_POLL_DELAY;
+  }
+
+  private String describeBackup(@Nullable GroupBackup latestBackup, long coveredMillis) {
+    if (latestBackup == null || !continuesBackup(latestBackup)) {
+      usableBackup = null;
+      return "waiting for a backup";
+    }
+    if (latestBackup.timeMillis() <= coveredMillis + AgreedTime.TOLERANCE_MILLIS) {
+      usableBackup = latestBackup;
+    }
+    return continuesBackup(usableBackup)
+        ? "current"
+        : "waiting for its clock to reach the time of the backup, "
+            + Instant.ofEpochMilli(latestBackup.timeMillis());
   }
 
   /**

@@ -1,0 +1,13 @@
+# The archiver reported `current` while its only backup was dated in the future
+
+Found by reading, during an independent test of the backup tools, and confirmed with an edited manifest.
+
+**Symptom.** The archiver reported `current`, although `--time` selects no backup from after the time.
+
+**Cause.** A backup's time is at least the clock of the machine that takes it. The archiver compared only log positions.
+
+**Fix.** It reports `current` only if it continues a backup whose time the group's clock has reached. The times before that are still refused.
+
+**Cost.** An archiver that restarts in that period does not look at earlier backups, and so can raise a false alert.
+
+**Test.** `RestoreCompletenessTest.theArchiverIsNotCurrentWhileItsBackupIsDatedInTheFuture`.
