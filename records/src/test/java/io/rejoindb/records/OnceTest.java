@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,44 @@ class OnceTest extends ServingFixture {
       advanceAgreedTimeUntil(replica, () -> callOnce(connection, token, "INCR a").equals("2"));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(window.minusMillis(1));
+    }
+  }
+
+  @Test
+  void keepsATokenBeyondItsOwnWindowWithoutReplicatedSettings() throws IOException {
+    Duration window = Duration.ofMillis(10);
+    try (TestReplica replica =
+        new TestReplica(directory.resolve("short"), TokenPolicy.createUnreplicated(window))) {
+      TestConnection connection = replica.startServing().connect();
+      long startNanos = System.nanoTime();
+      advanceAgreedTimeUntil(
+          replica,
+          () -> {
+            assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");
+            return System.nanoTime() - startNanos > window.multipliedBy(30).toNanos();
+          });
+    }
+  }
+
+  @Test
+  void forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn() throws IOException {
+    TokenPolicy policy = new TokenPolicy(Duration.ofMillis(10), 1 << 20, 1000);
+    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy)) {
+      TestConnection connection = replica.startServing().connect();
+      long startNanos = System.nanoTime();
+      advanceAgreedTimeUntil(
+          replica,
+          () -> {
+            assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");
+            return System.nanoTime() - startNanos > policy.window().multipliedBy(30).toNanos();
+          });
+
+      advanceAgreedTimeUntil(
+          replica,
+          () -> {
+            connection.call("RJ.ONCE b " + UUID.randomUUID() + " INCR b");
+            return connection.call("RJ.ONCE a token INCR a").equals("2");
+          });
     }
   }
 

@@ -194,7 +194,17 @@ public final class GroupAnalysis {
         .filter(responder -> responder.report().kind() == MemberKind.DATA)
         .map(responder -> responder.core().obstacle())
         .filter(Objects::nonNull)
+        // An empty volume says nothing about a group whose data another member has.
+        .filter(obstacle ->
+            obstacle.kind() != RecoveryObstacle.Kind.NO_MEMBERSHIP
+                || responders.stream().noneMatch(GroupAnalysis::hasLog))
         .min(Comparator.comparing(obstacle -> UNINFORMATIVE_KINDS.contains(obstacle.kind())));
+  }
+
+  private static boolean hasLog(GroupView.Responder responder) {
+    return responder.report().kind() == MemberKind.DATA
+        && responder.report().history() != null
+        && responder.core().membership() != null;
   }
 
   private List<MemberName> findAwaitedMembers(@Nullable RecoveryObstacle obstacle) {

@@ -100,6 +100,16 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty() {
+    cluster.setLeader(GROUP, null);
+    FakeProcess replacement = cluster.getProcess("orders-0-0");
+    replacement.wipe();
+    replacement.obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "");
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice()).doesNotContain("init");
+  }
+
+  @Test
   void reportKeepsTheFieldNameOfTheFirstRelease() {
     Observation observation =
         cluster.observe(new MemberName("orders-0-0"), cluster.getProcess("orders-0-0").address);

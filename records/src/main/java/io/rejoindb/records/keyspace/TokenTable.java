@@ -230,7 +230,8 @@ public final class TokenTable {
   /** Starts a new generation if the current one has lasted a window. */
   void advanceTime(long elapsedMillis) {
     metadata.tokenGenerationAgeMillis += elapsedMillis;
-    if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()) {
+    if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()
+        && metadata.tokenGenerationBytes >= policy.minBytesPerWindow()) {
       if (metadata.tokenGeneration > 0) {
         byte[] prefix =
             RowFamily.TOKEN.allocateKey(Long.BYTES).putLong(metadata.tokenGeneration - 1).array();

@@ -107,6 +107,12 @@ final class CoreDriver implements PeerListener {
     runEvent(core -> core.onConnectionRefused(address));
   }
 
+  /** A redirection to this leader may take a client to the other process. */
+  @Override
+  public void onAddressShared() {
+    runEvent(core -> core.transferLeadership(null));
+  }
+
   @Override
   public void onMessage(Peer sender, Envelope envelope) {
     runEvent(core -> core.onMessage(sender, envelope));

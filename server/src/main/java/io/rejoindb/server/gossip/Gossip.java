@@ -7,6 +7,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
@@ -15,6 +16,7 @@ import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.storage.disk.Disk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -91,6 +93,26 @@ public final class Gossip implements OutsideWatermarks {
         throw dimensions.createMismatch("the volume has a watermark of group " + stored.group());
       }
     }
+  }
+
+  /** Returns the group count of a replica on peer protocol 1, which is the length of its digest. */
+  public CompletableFuture<Integer> fetchGroupCount(MemberAddress member) {
+    return connector
+        .connect(Purpose.GOSSIP, member.name(), member.address())
+        .thenCompose(channel -> {
+          CompletableFuture<Integer> groupCount = new CompletableFuture<>();
+          GossipLink link = createLink(channel);
+          link.addCloseListener(
+              () -> groupCount.completeExceptionally(new IOException(member + " sent no digest")));
+          link.setReceiver((_, message) -> {
+            if (message instanceof GossipMessage.Digest digest) {
+              groupCount.complete(digest.viewIds().length);
+              link.close();
+            }
+          });
+          link.send(new GossipMessage.Digest(new int[dimensions.groupCount()]));
+          return groupCount;
+        });
   }
 
   public GossipTraffic getTraffic() {

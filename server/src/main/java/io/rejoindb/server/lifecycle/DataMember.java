@@ -112,6 +112,7 @@ final class DataMember implements Member {
             node.getEventLoop(),
             this::findStatus,
             mismatch -> StorageEvents.reportFailure(node, mismatch));
+    node.getNetwork().requireEqualLayouts(gossip::fetchGroupCount);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))
@@ -137,9 +138,8 @@ final class DataMember implements Member {
   }
 
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
-    TokenPolicy tokenPolicy =
-        new TokenPolicy(config.get(Settings.TOKEN_WINDOW), TokenPolicy.DEFAULT.maxBytesPerWindow());
-    return RecordOptions.createDefault(tokenPolicy, clock);
+    return RecordOptions.createDefault(
+        TokenPolicy.createUnreplicated(config.get(Settings.TOKEN_WINDOW)), clock);
   }
 
   @Override

@@ -49,11 +49,14 @@ public final class ConsensusNetwork {
   private final PeerTransport transport;
   private final AddressSources addressSources;
   private final Dialer dialer;
+  private final OwnAddressMonitor ownAddressMonitor;
+  private final ClusterLayout layout;
   private final Consumer<String> problemLog;
   private final ReusingAllocator allocator = new ReusingAllocator();
   private final Map<UUID, Link> links = new HashMap<>();
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
+  private @Nullable LayoutGate layoutGate;
   private int nextCoreNumber;
   private boolean refreshPending;
 
@@ -72,12 +75,28 @@ public final class ConsensusNetwork {
     this.transport = transport;
     this.addressSources = new AddressSources(layout, configuredAddresses);
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
+    this.ownAddressMonitor = new OwnAddressMonitor(transport, channel -> addChannel(channel, null));
+    this.layout = layout;
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
     eventLoop.terminationFuture().addListener(_ -> allocator.releaseBuffers());
     long intervalMillis = DeliveryMonitor.CHECK_INTERVAL_MILLIS;
     eventLoop.scheduleWithFixedDelay(
         this::checkLinks, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    long ownAddressMillis = OwnAddressMonitor.CHECK_INTERVAL_MILLIS;
+    eventLoop.scheduleWithFixedDelay(
+        this::checkOwnAddress, ownAddressMillis, ownAddressMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Ignores each data member on peer protocol 1 until {@code groupCountProbe}, which completes on
+   * the event loop, has returned this process's group count for it. It precedes the first
+   * connection.
+   */
+  public void requireEqualLayouts(
+      Function<MemberAddress, CompletableFuture<Integer>> groupCountProbe) {
+    eventLoop.execute(
+        () -> layoutGate = new LayoutGate(layout, groupCountProbe, this::updateCores, problemLog));
   }
 
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
@@ -127,12 +146,24 @@ public final class ConsensusNetwork {
       Link link = allowRestarted ? endpoint.findMemberLink(peer.name()) : endpoint.findLink(peer);
       if (link != null) {
         ProcessInfo host = link.getRemote();
-        return transport
-            .connect(purpose, host.name(), link.getAddresses().getFirst())
-            .thenCompose(channel -> requireProcess(channel, host));
+        Address address = link.getAddresses().getFirst();
+        // Its DNS name may have been removed, or given to its replacement.
+        Address observed = link.findObservedAddress(address.port());
+        return connectToProcess(purpose, host, address)
+            .exceptionallyCompose(failure ->
+                observed == null || observed.equals(address)
+                    ? CompletableFuture.failedFuture(failure)
+                    : connectToProcess(purpose, host, observed));
       }
     }
     return CompletableFuture.failedFuture(new IOException(peer + " is not connected"));
+  }
+
+  private CompletableFuture<Channel> connectToProcess(
+      Purpose purpose, ProcessInfo host, Address address) {
+    return transport
+        .connect(purpose, host.name(), address)
+        .thenCompose(channel -> requireProcess(channel, host));
   }
 
   private static CompletableFuture<Channel> requireProcess(Channel channel, ProcessInfo expected) {
@@ -145,6 +176,9 @@ public final class ConsensusNetwork {
 
   /** Dials the peers of stalled links. Only one that is running can complete the handshake. */
   private void checkLinks() {
+    if (layoutGate != null) {
+      layoutGate.retryProbes();
+    }
     for (Link link : links.values()) {
       if (link.checkDelivery()) {
         link.getTargets().forEach(dialer::resetBackoff);
@@ -153,6 +187,15 @@ public final class ConsensusNetwork {
       if (link.isStalled() && hasDeliveringLink(link.getAdvertisedTarget())) {
         link.closeStalledConnections(); // A successor has its name and address.
       }
+    }
+  }
+
+  private void checkOwnAddress() {
+    ProcessInfo self = transport.getSelf();
+    if (hasDeliveringLink(new MemberAddress(self.name(), self.address()))) {
+      List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.getListener().onAddressShared());
+    } else if (!endpoints.isEmpty()) {
+      ownAddressMonitor.dialOwnAddress();
     }
   }
 
@@ -242,9 +285,8 @@ public final class ConsensusNetwork {
         }
       }
       case Frame.CoreList list -> {
-        if (link.updateCores(list)) {
-          List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.updateRoutes(link, false));
-          shareAddresses(link);
+        if (layoutGate == null || !layoutGate.tryWithhold(link, list)) {
+          updateCores(link, list);
         }
       }
       case Frame.Ping _ -> link.sendFrame(channel, new Frame.Pong());
@@ -252,6 +294,16 @@ public final class ConsensusNetwork {
       case Frame.AddressList list -> {
         list.addresses().forEach(addressSources::learnAddress);
         refreshAddresses();
+      }
+    }
+  }
+
+  private void updateCores(Link link, Frame.CoreList list) {
+    if (link.updateCores(list)) {
+      List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.updateRoutes(link, false));
+      shareAddresses(link);
+      if (link.getRemote().name().equals(transport.getSelf().name())) {
+        checkOwnAddress();
       }
     }
   }

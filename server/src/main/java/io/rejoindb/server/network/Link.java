@@ -2,12 +2,14 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.NetUtil;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -46,6 +48,7 @@ final class Link {
   private final LossMeter lossMeter = new LossMeter();
   private long coreListVersion = -1;
   private boolean flushPending;
+  private boolean isLayoutCompared;
 
   /**
    * Creates a link. {@code newCoreLists} gives this process's cores, each time with a higher
@@ -55,6 +58,7 @@ final class Link {
     this.newCoreLists = newCoreLists;
     this.protocol = protocol;
     this.remote = remote;
+    this.isLayoutCompared = protocol.isAtLeast(PeerProtocol.V2);
     addresses.add(remote.address());
   }
 
@@ -69,6 +73,23 @@ final class Link {
   /** Returns the addresses that reach the process; the last one that was dialed comes first. */
   SequencedSet<Address> getAddresses() {
     return addresses;
+  }
+
+  /** Returns {@code port} at the IP address of the other end, or null if that is not known. */
+  @Nullable Address findObservedAddress(int port) {
+    return isConnected()
+            && connections.getFirst().channel().remoteAddress() instanceof InetSocketAddress socket
+        ? new Address(NetUtil.toAddressString(socket.getAddress()), port)
+        : null;
+  }
+
+  /** Returns whether the two processes are known to have the same layout. */
+  boolean isLayoutCompared() {
+    return isLayoutCompared;
+  }
+
+  void markLayoutCompared() {
+    isLayoutCompared = true;
   }
 
   List<MemberAddress> getTargets() {
@@ -190,10 +211,12 @@ final class Link {
     }
   }
 
-  /** Sends a small frame at once, even if the queue is full. */
+  /** Sends a small frame at once, even if the queue is full, unless the peer predates it. */
   void sendFrame(Channel channel, Frame frame) {
-    channel.writeAndFlush(
-        FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
+    if (protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
+      channel.writeAndFlush(
+          FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
+    }
   }
 
   /** Version 1 has no ping, but answers each new core list with an address list. */

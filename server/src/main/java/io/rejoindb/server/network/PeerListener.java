@@ -12,5 +12,8 @@ public interface PeerListener {
 
   void onConnectionRefused(Address address);
 
+  /** Repeats while a connected process has this one's name and advertised address. */
+  default void onAddressShared() {}
+
   void onMessage(Peer sender, Envelope envelope);
 }

@@ -115,7 +115,24 @@ final class InProcessCluster {
   }
 
   Run start(String name, Path volume, Address listenAddress) {
-    ServerOptions options = createOptions(name, volume, listenAddress);
+    return start(name, createOptions(name, volume, listenAddress));
+  }
+
+  /** Starts a data member that advertises another address than it listens on. */
+  Run start(String name, Path volume, Address listenAddress, Address advertisedAddress) {
+    return start(
+        name,
+        new ServerOptions(
+            MemberKind.DATA,
+            config.getFile(),
+            new MemberName(name),
+            volume,
+            listenAddress,
+            advertisedAddress,
+            null));
+  }
+
+  private Run start(String name, ServerOptions options) {
     List<String> logLines = new CopyOnWriteArrayList<>();
     ServerProcess process = new ServerProcess(options, logLines::add);
     Run run = new Run(process, new FutureTask<>(process::run), logLines);

@@ -1,0 +1,21 @@
+# With DNS names, a replacement never met the leader that it replaced
+
+**Found by** an independent test of deployments with DNS names.
+
+**How it showed.** The leader's name moved to its replacement while the leader still ran. Followers redirected to the name, the replacement knew no leader, and no new connection
+reached the group. `status` advised `init`.
+
+**Cause.** Both processes advertised the same `name:port`, which each took for itself, so neither dialed the other. A newcomer reports only to a leader that it is connected to.
+
+**Fix.** Every 2 s, a process with a host name dials its own address. The handshake rejects the process itself, and connects it to any other. While two connected processes share a name and
+an address, either hands over the leadership, whichever way the record points. An image connection falls back on the IP address of the existing link. `status` ignores an empty volume's
+"no membership" while another member has a log.
+
+Having followers tell the old process about the new one would be quicker, but finds nothing if all five names move at once. Dialing only after the DNS answer changes misses a name
+whose IP address is a proxy's.
+
+**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler still uses no host names.
+
+**Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
+
+**Tests.** `SharedNameTest` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections.
