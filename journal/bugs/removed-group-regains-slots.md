@@ -6,7 +6,7 @@
 
 **Cause.** Only the command's own file was checked for the removal, and leaders left removed groups out of every survey.
 
-**Fix.** Source and target each refuse a move to a group that their own file has removed. Surveys ask removed groups too. A claim is refused if a removed group is the last known recipient of a slot and is silent, unless `--lost-group` names it. A flag in the removed group's log would also stop the move when all three files are outdated, but needs a new group format, and was not built.
+**Fix.** Source and target each refuse a move to a group that their own file has removed. Surveys ask removed groups too. A claim is refused if a removed group is the last known recipient of a slot and is silent, unless `--lost-group` names it. If all three files are outdated, a [row in the removed group's log](remove-group-races-with-move.md) stops the move.
 
 **Cost.** A claim or a confirmation waits up to 1 s for a silent removed group.
 

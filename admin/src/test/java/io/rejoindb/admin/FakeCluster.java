@@ -88,7 +88,12 @@ public final class FakeCluster implements ProcessGateway {
 
   /** Creates a cluster in which every member is a proven voter, and member 0 leads. */
   public static FakeCluster createHealthy(Path directory, int groupCount) throws IOException {
-    FakeCluster cluster = new FakeCluster(directory, new ClusterLayout("orders", groupCount, 5, 1));
+    return createHealthy(directory, new ClusterLayout("orders", groupCount, 5, 1));
+  }
+
+  /** As above, with any {@code layout}. */
+  public static FakeCluster createHealthy(Path directory, ClusterLayout layout) throws IOException {
+    FakeCluster cluster = new FakeCluster(directory, layout);
     for (GroupId group : cluster.layout.getGroups()) {
       History history = History.createInitial(new HistoryId(UUID.randomUUID()));
       Collection<FakeProcess> processes = cluster.getProcesses(group);

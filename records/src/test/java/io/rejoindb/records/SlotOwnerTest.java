@@ -44,6 +44,19 @@ class SlotOwnerTest {
   }
 
   @Test
+  void retirementFailsDuringAMoveAndStopsLaterMovesAndClaims() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    assertRefused(cluster.awaitResult(second.mover::retireGroup), "takes part in a move");
+    assertThat(cluster.<RequestResult>awaitResult(third.mover::retireGroup).accepted()).isTrue();
+
+    third.replica.restartSession();
+    SlotSet otherSlots = SteppedCluster.getSlotOfTag("s");
+    assertRefused(first.startMove(otherSlots, third), "group 2 was removed");
+    cluster.isolateGroups(first);
+    assertRefused(third.claimSlots(otherSlots, first.id), "group 2 was removed");
+  }
+
+  @Test
   void claimAsksARemovedGroupThatHasReceivedTheSlots() {
     moveAndOverwrite(second);
     first.removedGroups.add(second.id);

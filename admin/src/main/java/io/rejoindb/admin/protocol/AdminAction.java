@@ -41,7 +41,8 @@ public sealed interface AdminAction {
           Map.entry("abort-move", AbortMove.class),
           Map.entry("claim-slots", ClaimSlots.class),
           Map.entry("resolve-disputes", ResolveDisputes.class),
-          Map.entry("announce-groups", AnnounceGroups.class));
+          Map.entry("announce-groups", AnnounceGroups.class),
+          Map.entry("retire-group", RetireGroup.class));
 
   /** Runs the action; only the core's thread may call this. */
   RequestResult applyTo(Replica replica);
@@ -184,6 +185,9 @@ public sealed interface AdminAction {
       lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
     }
   }
+
+  /** Makes this group refuse all further slots, unless it has slots or a move. */
+  record RetireGroup() implements SlotAction {}
 
   /** Tells any replica that the groups with an id below {@code groupIdLimit} were created. */
   record AnnounceGroups(int groupIdLimit) implements SlotAction {

@@ -3,11 +3,17 @@ package io.rejoindb.admin.slots;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.GroupBatch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** {@code remove-group}: takes a group that owns nothing out of the configuration. */
@@ -46,15 +52,43 @@ public final class GroupRemover {
               + missingOwner.get()
               + "; if their group is gone for good, see claim-slots");
     }
+    if (survey.hasLeader(group)) {
+      // A move may have started since the survey.
+      RequestResult result =
+          client.send(survey.getLeader(group), group, new AdminAction.RetireGroup());
+      if (!result.accepted()) {
+        throw new AdminException("group %s was not removed: %s".formatted(group, result.detail()));
+      }
+    }
     config.writeLayout(config.readCurrentLayout().withoutGroup(group));
   }
 
-  /** A lost group needs no leader: it owns nothing if the others own every slot. */
+  /**
+   * A lost {@code group} needs no leader, nor does one of an incomplete addition: they own nothing
+   * if the others own every slot. While a replica with a log runs, they could still receive slots.
+   */
   private static Optional<String> findObstacle(
       AdminClient client, OwnershipSurvey survey, GroupId group) {
-    return client.getConfig().getLayout().getGroups().stream()
-            .allMatch(other -> other.equals(group) || survey.hasLeader(other))
-        ? Optional.empty()
-        : survey.describeMissingLeaders();
+    List<GroupId> pendingGroups =
+        GroupAdder.findPendingBatch(client.getConfig())
+            .map(GroupBatch::getGroups)
+            .orElse(List.of());
+    List<GroupId> awaitedGroups =
+        client.getConfig().getLayout().getGroups().stream()
+            .filter(other -> !survey.hasLeader(other) && !other.equals(group))
+            .filter(other -> !pendingGroups.contains(other) || hasRunningLog(survey, other))
+            .toList();
+    if (!awaitedGroups.isEmpty()) {
+      return Optional.of("a leader in group " + StatusText.formatNames(awaitedGroups));
+    }
+    return !survey.hasLeader(group) && hasRunningLog(survey, group)
+        ? Optional.of("a leader in group %s, or the stop of all its replicas".formatted(group))
+        : Optional.empty();
+  }
+
+  private static boolean hasRunningLog(OwnershipSurvey survey, GroupId group) {
+    return survey.getReplicas(group).stream()
+        .flatMap(replica -> replica.findCore(group).stream())
+        .anyMatch(core -> core.report().history() != null);
   }
 }

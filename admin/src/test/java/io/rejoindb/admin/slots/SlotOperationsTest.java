@@ -14,6 +14,7 @@ import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -206,6 +207,55 @@ class SlotOperationsTest {
     setSourceOwnership(source.slots.ownership().assignSlots(lostSlots, 1, null));
     GroupRemover.removeGroup(cluster.client, TARGET, createPoller());
     assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+  }
+
+  @Test
+  void keepsAGroupThatReceivesSlotsDuringItsRemoval() {
+    emptyTarget();
+    cluster.acceptsAction = sent -> !(sent.action() instanceof AdminAction.RetireGroup);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .hasMessageContaining("group 1 was not removed");
+    assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isFalse();
+  }
+
+  @Test
+  void keepsALeaderlessGroupWhileItsReplicasRun() {
+    emptyTarget();
+    cluster.setLeader(TARGET, null);
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, poller))
+        .hasMessageContaining("the stop of all its replicas");
+  }
+
+  @Test
+  void removesOneOfSeveralGroupsThatWereNeverStarted(@TempDir Path directory) throws IOException {
+    ClusterLayout layout = new ClusterLayout("orders", 1, 3, 0).withAddedGroups(2);
+    FakeCluster grown = FakeCluster.createHealthy(directory, layout);
+    grown.config.writeLayout(layout);
+    ConfigCreator.createBootstrapFile(
+        grown.config.getBootstrapFile(layout.getBatches().getLast()), grown.config.getClusterId());
+    layout
+        .getProcesses(layout.getBatches().getLast().getGroups())
+        .forEach(name -> grown.stopProcess(name.value()));
+    FakeProcess leader = grown.getProcess("orders-0-0");
+    leader.configuration =
+        new ProcessConfiguration(
+            GroupFormat.LATEST, layout.getDimensions(), 1, GroupFormat.LATEST, null);
+    leader.slots =
+        new SlotsReport(SOURCE, true, SlotOwnership.createInitial(SlotSet.ALL.ranges()), List.of());
+
+    GroupRemover.removeGroup(grown.client, TARGET, FakeCluster.createPoller(Duration.ZERO));
+
+    assertThat(grown.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+  }
+
+  private void emptyTarget() {
+    SlotSet slots = new SlotSet(cluster.config.getLayout().getInitialSlots(TARGET));
+    setSourceOwnership(source.slots.ownership().assignSlots(slots, 1, null));
+    cluster.getProcess("orders-1-0").slots =
+        new SlotsReport(TARGET, true, SlotOwnership.createInitial(List.of()), List.of());
   }
 
   /** The source reports {@code result} from the third poll on. */

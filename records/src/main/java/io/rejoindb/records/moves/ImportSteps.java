@@ -53,6 +53,7 @@ final class ImportSteps {
       return Importer.describeImport(keyspace, move.id());
     }
     String refusal = context.findMoveRefusal(context.group, move.slots());
+    refusal = refusal != null ? refusal : Retirement.findRefusal(context, keyspace);
     if (refusal != null) {
       return new MoveReply.Refused(refusal);
     }

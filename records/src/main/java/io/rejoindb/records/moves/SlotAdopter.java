@@ -87,6 +87,10 @@ final class SlotAdopter {
       List<MoveReply.Report> reports,
       List<SlotMove> moves,
       long keyCount) {
+    String refusal = Retirement.findRefusal(context, keyspace);
+    if (refusal != null) {
+      return RequestResult.reject(refusal);
+    }
     SlotOwnership own = keyspace.getOwnership();
     if (own.getOwnedSlots().intersects(slots)
         || !own.listMoves(slots).equals(moves)

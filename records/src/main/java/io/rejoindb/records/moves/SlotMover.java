@@ -86,6 +86,15 @@ public final class SlotMover {
     runAction((current, reply) -> current.resolveDisputes(lostGroups, reply), callback);
   }
 
+  /** Makes this group refuse all further slots, unless it has slots or a move. */
+  public void retireGroup(Consumer<RequestResult> callback) {
+    runAction(
+        (current, reply) ->
+            current.context.commitStep(
+                keyspace -> Retirement.retireGroup(current.context, keyspace), reply),
+        callback);
+  }
+
   /** See {@link MovePort#raiseGroupIdLimit}. */
   public void raiseGroupIdLimit(int limit) {
     port.raiseGroupIdLimit(limit);

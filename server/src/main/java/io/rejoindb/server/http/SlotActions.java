@@ -25,6 +25,7 @@ final class SlotActions {
           mover.claimSlots(claim.orphanedSlots(), claim.lostGroups(), result::complete);
       case AdminAction.ResolveDisputes resolution ->
           mover.resolveDisputes(resolution.lostGroups(), result::complete);
+      case AdminAction.RetireGroup _ -> mover.retireGroup(result::complete);
       case AdminAction.AnnounceGroups(int limit) -> {
         mover.raiseGroupIdLimit(limit);
         result.complete(RequestResult.accept("the group id limit is at least " + limit));
