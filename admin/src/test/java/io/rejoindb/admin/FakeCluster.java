@@ -44,6 +44,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -63,6 +64,10 @@ public final class FakeCluster implements ProcessGateway {
   public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
   public SlotUsageReport slotUsage = new SlotUsageReport(0, List.of());
   public volatile Consumer<MemberName> onObserve = _ -> {};
+
+  /** Whether a forced recovery ends with a leader of the old history. */
+  public boolean cancelsForcedRecovery;
+
   public Predicate<SentAction> acceptsAction = _ -> true;
 
   private final ClusterLayout layout;
@@ -257,7 +262,13 @@ public final class FakeCluster implements ProcessGateway {
         leaders.put(group, name);
       }
       case AdminAction.TransferLeadership transfer -> leaders.put(group, transfer.target());
-      case AdminAction.ForceRecover _ -> leaders.put(group, name);
+      case AdminAction.ForceRecover _ -> {
+        if (!cancelsForcedRecovery) {
+          process.history =
+              process.history.advanceToEpoch(process.history.epoch() + 1, new Random(1));
+        }
+        leaders.put(group, name);
+      }
       case AdminAction.UpdateGroup update ->
           process.configuration =
               new ProcessConfiguration(

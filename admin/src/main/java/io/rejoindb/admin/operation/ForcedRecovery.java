@@ -4,8 +4,10 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -102,13 +104,35 @@ public final class ForcedRecovery {
               group,
               new AdminAction.ForceRecover(
                   /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true));
-      if (result.accepted()) {
-        client.waitUntil(List.of(group), GroupStatus::hasLeader, poller);
+      if (result.accepted() && waitForNewHistory(group, source, poller)) {
         return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
                 .formatted(group, source.name(), source.report().lastPosition().index())
             + describeMissingLogs(view);
       }
-      poller.waitFor(source.name() + " to accept the forced recovery: " + result.detail());
+      poller.waitFor(
+          source.name()
+              + " to accept the forced recovery: "
+              + (result.accepted()
+                  ? "it found a leader or a better log, or restarted"
+                  : result.detail()));
+    }
+  }
+
+  /** Returns false if {@code source} has given up the forced recovery that it accepted. */
+  private boolean waitForNewHistory(GroupId group, GroupView.Responder source, Poller poller) {
+    int firstNewEpoch = source.getEpoch() + (source.report().forcing() ? 0 : 1);
+    while (true) {
+      GroupView view = client.observeGroup(group);
+      if (view.findLeader().isPresent()) {
+        return view.findLeader().get().getEpoch() >= firstNewEpoch;
+      }
+      if (view.getResponders().stream()
+          .filter(responder -> responder.name().equals(source.name()))
+          .anyMatch(responder -> responder.getEpoch() < firstNewEpoch)) {
+        return false;
+      }
+      poller.waitFor(
+          "the forced recovery. " + StatusText.formatProblem(GroupAnalysis.analyze(view)));
     }
   }
 

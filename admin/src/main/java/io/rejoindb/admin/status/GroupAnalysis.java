@@ -249,7 +249,7 @@ public final class GroupAnalysis {
                   + names
                   + ", which may hold acknowledged writes that the others lack.",
               adviseOnAwaitedMembers(obstacle.members())
-                  + "Only if the volume is gone for good, use declare-lost.");
+                  + "Look for the volume first: an empty one counts as a lost disk. Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few running replicas can store its log.",
@@ -266,9 +266,9 @@ public final class GroupAnalysis {
               "Restart its members on their latest volumes." + forceRecovery);
       case OTHER_HISTORY ->
           new Explanation(
-              "The volumes of " + names + " hold an unrelated history of this group.",
+              "The volumes of " + names + " hold another history of this group.",
               "Decide which history is the right one, and restart the members that hold the other"
-                  + " on empty volumes.");
+                  + " on empty volumes. Keep their present volumes.");
       case YIELDING, IN_PROGRESS ->
           new Explanation(
               "It is electing a leader or recovering: " + obstacle.detail() + ".",

@@ -36,7 +36,8 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
       return core.report();
     }
 
-    int getEpoch() {
+    /** Returns -1 if the volume has no history. */
+    public int getEpoch() {
       History history = report().history();
       return history == null ? -1 : history.epoch();
     }

@@ -133,6 +133,19 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void reportsNoLossIfTheReplicaCancelsTheForcedRecovery() {
+    wipeMembers(2, 3, 4);
+    cluster.cancelsForcedRecovery = true;
+
+    assertThat(
+            new ForcedRecovery(cluster.client, Set.of())
+                .recoverGroups(List.of(GROUP), Duration.ofMinutes(1), _ -> {})
+                .getFirst()
+                .detail())
+        .contains("nothing was changed");
+  }
+
+  @Test
   void statusListsAMemberThatWaitsForALockAndDoesNotAdviseToStartIt() {
     cluster.loseQuorum(GROUP, "orders-0-2");
     getMember(2).running = true;

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.lifecycle.InProcessCluster.Run;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,10 @@ class SharedNameTest {
       cluster.getRun("t-0-0").stop();
       Address configured = cluster.getAddress("t-0-0");
       Address shared = new Address("localhost", configured.port());
+      Path addressFile = cluster.getAdmin().getConfig().findAddressFile().orElseThrow();
+      Files.writeString(
+          addressFile,
+          Files.readString(addressFile).replace(configured.toString(), shared.toString()));
       Run former =
           cluster.start(
               "t-0-0", cluster.getVolume("t-0-0"), new Address("127.0.0.2", shared.port()), shared);
