@@ -10,6 +10,7 @@ Found by an independent test of the backup tools, on real processes.
 
 **Cost.** A repeated run converts every group again.
 
-**Not changed.** `import` resumes after the lines that it has written, and prints where. It does not notice if a client has deleted those records meanwhile.
+**The same in `import`.** After an interruption and `FLUSHALL`, it skipped the lines that it had written. It now starts a file again if none of their keys exists
+(`anInterruptedImportStartsAgainIfItsRecordsAreGone`). One missing key does not suffice, because a new start with `--overwrite` would undo clients' later writes. So a flush of only some groups can go unnoticed.
 
 **Test.** `RestoreCompletenessTest.aRepeatedExportHasTheWritesSinceTheFailedRun`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.ClockFaults;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.ProcessGateway;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -192,6 +194,27 @@ class RestoreCompletenessTest {
 
     assertThat(directory.resolve("group-0.jsonl")).content().contains(LOW_KEY);
     assertThat(directory.resolve("group-1.jsonl")).content().contains(HIGH_KEY);
+  }
+
+  @Test
+  void anInterruptedImportStartsAgainIfItsRecordsAreGone() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    List<String> keys = IntStream.range(0, 200).mapToObj(number -> "order:" + number).toList();
+    Path file =
+        Files.write(
+            clusters.createDirectory().resolve("orders.jsonl"),
+            keys.stream()
+                .map("{\"kind\":\"set\",\"key\":\"%s\",\"value\":\"1\"}"::formatted)
+                .toList());
+    String progressOption = "--progress-directory=" + backups;
+    try (Cli _ = Cli.start("import", configOption, progressOption, "--rate=2", file)) {
+      Conditions.waitUntil("saved progress", () -> client.execute(Commands.exists(keys.get(6))));
+    }
+    keys.forEach(key -> client.execute(Commands.delete(key)));
+
+    Cli.assertSucceeds("import", configOption, progressOption, file);
+
+    assertThat(keys).allMatch(key -> client.execute(Commands.exists(key)));
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.rejoindb.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.admin.Parallel;
+import io.rejoindb.client.Command;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 /** Validates files of JSON lines, then writes their records to a live cluster. */
 public final class RecordImport {
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_CHECKED_LINE_COUNT = 10_000;
 
   private record Input(Path file, long checksum) {}
 
@@ -94,7 +97,8 @@ public final class RecordImport {
 
   private WriteCounts importFile(Input input) {
     Path progressFile = getProgressFile(input);
-    long doneLineCount = readProgress(progressFile);
+    long savedLineCount = readProgress(progressFile);
+    long doneLineCount = hasImportedKey(input.file(), savedLineCount) ? savedLineCount : 0;
     options
         .progress()
         .accept("Importing %s from line %d".formatted(input.file(), doneLineCount + 1));
@@ -112,6 +116,26 @@ public final class RecordImport {
         writer.addPart(part);
       }
       return saveProgress(writer, progressFile, parser.getLineNumber());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Returns whether any key of the first lines, at most {@code lineCount}, exists. If none does,
+   * the cluster was flushed since the interruption.
+   */
+  private boolean hasImportedKey(Path file, long lineCount) {
+    long lastLineNumber = Math.min(lineCount, MAX_CHECKED_LINE_COUNT);
+    try (RecordParser parser = new RecordParser(file)) {
+      for (Change.Write part;
+          (part = parser.readPart()) != null && parser.getLineNumber() <= lastLineNumber; ) {
+        Reply reply = client.execute(Command.read("EXISTS".getBytes(UTF_8), part.key()));
+        if (reply.equals(new Reply.Int(1))) {
+          return true;
+        }
+      }
+      return false;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
