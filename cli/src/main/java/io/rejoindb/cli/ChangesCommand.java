@@ -1,9 +1,6 @@
 package io.rejoindb.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.gson.JsonObject;
-import io.rejoindb.cli.feed.ChangeJson;
+import io.rejoindb.cli.feed.ChangeOutput;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.ErrorReplyException;
 import io.rejoindb.client.FeedTransaction;
@@ -15,12 +12,8 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.testbed.load.ClusterClients;
-import java.io.BufferedWriter;
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +36,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ChangesCommand implements Callable<Integer> {
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READ_POLL_INTERVAL = Duration.ofMillis(10);
 
   @Spec CommandSpec spec;
   @Mixin ConfigOption configOption;
@@ -62,7 +57,7 @@ final class ChangesCommand implements Callable<Integer> {
       names = "--cursor-file",
       paramLabel = "FILE",
       description =
-          "Resume from this file if it exists, and save the position in it. After a kill, the last lines may repeat.")
+          "Resume from this file if it exists, and save in it how far the output has been read. After a kill, the last lines may repeat.")
   @Nullable Path cursorFile;
 
   @Option(
@@ -70,27 +65,38 @@ final class ChangesCommand implements Callable<Integer> {
       description = "Exit after the changes that had committed at the start.")
   boolean exitsWhenCurrent;
 
-  private String savedCursor = "";
+  @Option(
+      names = "--print-cursor",
+      description =
+          "Print the cursor after the changes, for the consumer to save. The cursor file is then only read.")
+  boolean printsCursor;
+
+  private RejoinClient client;
+  private ChangeFeed feed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = configOption.loadConfig();
-    AccessRole role =
-        Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
-            ? AccessRole.READ_ONLY
-            : AccessRole.APPLICATION;
-    try (RejoinClient client = ClusterClients.createBuilder(config, addressFile, role).build();
-        ChangeFeed feed = openFeed(client)) {
-      // Unlike System.out, this reports a closed pipe, so the cursor never passes unwritten lines.
+    client = createClient(config);
+    try {
+      feed = openFeed(client);
       printChanges(
-          feed,
-          new BufferedWriter(
-              new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8)));
+          config, new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor));
       return 0;
     } catch (RejoinException failure) {
       printFailure(failure);
       return 1;
+    } finally {
+      client.close();
     }
+  }
+
+  private RejoinClient createClient(ClusterConfig config) {
+    AccessRole role =
+        Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
+            ? AccessRole.READ_ONLY
+            : AccessRole.APPLICATION;
+    return ClusterClients.createBuilder(config, addressFile, role).build();
   }
 
   private ChangeFeed openFeed(RejoinClient client) throws IOException, InterruptedException {
@@ -104,25 +110,45 @@ final class ChangesCommand implements Callable<Integer> {
     }
   }
 
-  private void printChanges(ChangeFeed feed, Writer output)
+  private void printChanges(ClusterConfig config, ChangeOutput output)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    output.writeChanges(List.of(), feed.getCursor());
     for (long saveNanos = startNanos; !exitsWhenCurrent || !feed.hasReached(startNanos); ) {
       if (System.nanoTime() - saveNanos >= 0) {
-        saveCursor(feed);
+        saveCursor(output);
         saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
       }
-      for (FeedTransaction transaction : pollFeed(feed)) {
-        for (JsonObject line : ChangeJson.encodeTransaction(transaction)) {
-          output.append(line.toString()).append('\n');
-        }
-      }
-      output.flush();
+      List<FeedTransaction> transactions = pollFeed(config);
+      output.writeChanges(transactions, feed.getCursor());
     }
-    saveCursor(feed);
+    if (cursorFile != null && !printsCursor) {
+      waitForConsumer(output);
+    }
+    saveCursor(output);
   }
 
-  private List<FeedTransaction> pollFeed(ChangeFeed feed) throws InterruptedException {
+  /** Ends after a timeout too, since a consumer may have exited, or read only after the exit. */
+  private void waitForConsumer(ChangeOutput output) throws IOException, InterruptedException {
+    int previousBytes = 0;
+    long deadlineNanos = 0;
+    for (int unreadBytes; (unreadBytes = output.countUnreadBytes()) > 0; ) {
+      if (unreadBytes != previousBytes) {
+        previousBytes = unreadBytes;
+        deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "rejoindb: %d bytes of output are unread; the next run repeats them%n",
+                unreadBytes);
+        return;
+      }
+      Thread.sleep(READ_POLL_INTERVAL);
+    }
+  }
+
+  private List<FeedTransaction> pollFeed(ClusterConfig config) throws InterruptedException {
     try {
       return feed.poll(SAVE_INTERVAL);
     } catch (NotAppliedException failure) {
@@ -130,19 +156,27 @@ final class ChangesCommand implements Callable<Integer> {
         throw failure;
       }
       printFailure(failure);
+      replaceClient(config);
       return List.of();
     }
+  }
+
+  /** Reads the password and the CA file again, which may have been rotated. */
+  private void replaceClient(ClusterConfig config) {
+    RejoinClient previous = client;
+    client = createClient(config);
+    feed = client.resumeFeed(feed.getCursor());
+    previous.close();
   }
 
   private void printFailure(RejoinException failure) {
     spec.commandLine().getErr().println("rejoindb: " + failure.getMessage());
   }
 
-  private void saveCursor(ChangeFeed feed) throws IOException {
-    String cursor = feed.getCursor();
-    if (cursorFile != null && !cursor.equals(savedCursor)) {
+  private void saveCursor(ChangeOutput output) throws IOException {
+    String cursor = output.takeDeliveredCursor();
+    if (cursor != null && cursorFile != null && !printsCursor) {
       TextFiles.replaceFile(cursorFile, cursor + "\n", "rw-------");
-      savedCursor = cursor;
     }
   }
 }

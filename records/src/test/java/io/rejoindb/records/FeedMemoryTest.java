@@ -1,16 +1,27 @@
 package io.rejoindb.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.records.feed.BatchBuilder;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedRequest;
+import io.rejoindb.records.keyspace.MemoryShortageException;
+import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.memory.MemoryUse;
+import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.Workers;
+import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.ChangeBatchCodec;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FeedMemoryTest {
@@ -35,17 +46,78 @@ class FeedMemoryTest {
     assertThat(TestConnection.format(request.getReply())).hasSizeGreaterThan(VALUE_BYTES);
   }
 
+  @Test
+  void replyHoldsSmallHashesWithoutAnObjectForEachField() {
+    replica.call("HSET a" + formatFields(128));
+
+    Request request = requestChange("HINCRBY a 0 1", new MemoryBudget(16 << 20));
+
+    assertThat(ReplySizes.estimateHeapBytes(request.getReply())).isLessThan(4 << 10);
+    var write =
+        (Change.HashWrite)
+            ChangeBatchCodec.decodeBatch(request.getReply())
+                .transactions()
+                .getFirst()
+                .changes()
+                .getFirst();
+    assertThat(write.fields()).hasSize(128);
+    assertThat(write.fields().getFirst().value()).asString(UTF_8).isEqualTo("2");
+    assertThat(write.fields().getLast().name()).asString(UTF_8).isEqualTo("127");
+  }
+
+  @Test
+  void fieldsOfALargeHashAreReservedBeforeTheyAreDecoded() {
+    int fieldCount = 5000;
+    replica.call("HSET a" + formatFields(fieldCount));
+    ReplyResources memory =
+        new ReplyResources(
+            new MemoryBudget(16 << 20).openAccount(MemoryUse.REPLIES).createReservation(),
+            100L * fieldCount);
+    var cursor = createCursor(replica.log.get(replica.log.size() - 1).position());
+    replica.call("HSET b" + formatFields(fieldCount));
+
+    assertThatThrownBy(
+            () -> new BatchBuilder(cursor, null, memory).addEntries(List.of(replica.log.getLast())))
+        .isInstanceOf(MemoryShortageException.class);
+  }
+
+  @Test
+  void deposedLeaderDoesNotReportThatACursorIsCurrent() {
+    replica.call("SET a 1");
+    replica.isDeposed = true;
+
+    SteppedConnection connection =
+        new SteppedConnection(replica, new MemoryBudget(16 << 20))
+            .sendRequests(List.of(createRequest(replica.log.getLast().position())));
+    replica.runUntilIdle();
+
+    assertThat(connection.getReplies()).isEmpty();
+  }
+
+  private static String formatFields(int fieldCount) {
+    return IntStream.range(0, fieldCount).mapToObj(name -> " " + name + " 1").collect(joining());
+  }
+
   private Request requestLargeChange(MemoryBudget budget) {
     replica.call("SET a 1");
-    LogPosition start = replica.log.getLast().position();
-    replica.call("SET a " + "x".repeat(VALUE_BYTES));
-    GroupId group = new GroupId(0);
-    var cursor =
-        new FeedCursor.Stream(group, 0, replica.history.id(), start, start, SlotSet.ALL, null);
-    FeedRequest feedRequest = new FeedRequest(group, cursor, 0, null);
-    Request request = Request.ofFeed(feedRequest, new byte[0][], 0);
+    return requestChange("SET a " + "x".repeat(VALUE_BYTES), budget);
+  }
+
+  private Request requestChange(String command, MemoryBudget budget) {
+    Request request = createRequest(replica.log.getLast().position());
+    replica.call(command);
     new SteppedConnection(replica, budget).sendRequests(List.of(request));
     replica.runUntilIdle();
     return request;
+  }
+
+  private Request createRequest(LogPosition start) {
+    FeedCursor cursor = createCursor(start);
+    return Request.ofFeed(new FeedRequest(cursor.group(), cursor, 0, null), new byte[0][], 0);
+  }
+
+  private FeedCursor.Stream createCursor(LogPosition start) {
+    return new FeedCursor.Stream(
+        new GroupId(0), 0, replica.history.id(), start, start, SlotSet.ALL, null);
   }
 }

@@ -4,17 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.command.FeedCommand;
-import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.moves.MoveRequest;
-import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.resp.HashSlots;
-import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;
-import io.rejoindb.resp.feed.ChangeBatchCodec;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A consumer has read a release, and the target, which has no slots, has not acquired them yet. */
@@ -32,18 +25,19 @@ class FeedRecoveryTest {
 
   FeedRecoveryTest() {
     source.call("SET {t} value");
-    String startCursor = readBatch(source, "NOW").cursor();
+    String startCursor = cluster.readBatch(source, "NOW").cursor();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
     importEntryCount = target.replica.log.size();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
-    ChangeBatch batch = readBatch(source, startCursor);
+    ChangeBatch batch = cluster.readBatch(source, startCursor);
     sourceCursor = batch.cursor();
     handoffCursor = ((Change.Release) getFirstChange(batch)).targetCursor();
   }
 
   @Test
   void handoffIsInvalidOnceTheTargetHasLostItsImport() {
-    assertThat(readBatch(target, handoffCursor).state()).isEqualTo(ChangeBatch.State.PENDING);
+    assertThat(cluster.readBatch(target, handoffCursor).state())
+        .isEqualTo(ChangeBatch.State.PENDING);
 
     recoverTarget(emptyEntryCount);
 
@@ -53,12 +47,15 @@ class FeedRecoveryTest {
   @Test
   void handoffSurvivesARecoveryAfterWhichTheCopyIsRepeated() {
     recoverTarget(importEntryCount);
-    assertThat(readBatch(target, handoffCursor).state()).isEqualTo(ChangeBatch.State.PENDING);
+    assertThat(cluster.readBatch(target, handoffCursor).state())
+        .isEqualTo(ChangeBatch.State.PENDING);
 
     cluster.isHeld = _ -> false;
     cluster.finishMoves();
 
-    assertThat(getFirstChange(readBatch(target, readBatch(target, handoffCursor).cursor())))
+    assertThat(
+            getFirstChange(
+                cluster.readBatch(target, cluster.readBatch(target, handoffCursor).cursor())))
         .isEqualTo(new Change.Acquire(SLOTS.toBits(), 1));
   }
 
@@ -69,12 +66,14 @@ class FeedRecoveryTest {
 
     assertCursorIsInvalid(source, sourceCursor);
 
-    String newCursor = readBatch(source, "NOW").cursor();
+    String newCursor = cluster.readBatch(source, "NOW").cursor();
     cluster.isHeld = _ -> false;
     source.moveSlots(SLOTS, target);
-    Change.Release release = (Change.Release) getFirstChange(readBatch(source, newCursor));
+    Change.Release release = (Change.Release) getFirstChange(cluster.readBatch(source, newCursor));
     assertThat(
-            getFirstChange(readBatch(target, readBatch(target, release.targetCursor()).cursor())))
+            getFirstChange(
+                cluster.readBatch(
+                    target, cluster.readBatch(target, release.targetCursor()).cursor())))
         .isEqualTo(new Change.Acquire(SLOTS.toBits(), release.epoch()));
   }
 
@@ -88,22 +87,6 @@ class FeedRecoveryTest {
   }
 
   private void assertCursorIsInvalid(Group group, String cursor) {
-    assertThat(TestConnection.format(callFeed(group, cursor))).contains("CURSORINVALID");
-  }
-
-  private ChangeBatch readBatch(Group group, String cursor) {
-    return ChangeBatchCodec.decodeBatch(callFeed(group, cursor));
-  }
-
-  private Reply callFeed(Group group, String cursor) {
-    byte[][] words = TestConnection.splitWords("RJ.CHANGES key " + cursor);
-    Request request =
-        Request.ofFeed(
-            FeedCommand.parseRequest(words, group.id), words, HashSlots.computeSlot(words[1]));
-    SteppedConnection connection =
-        new SteppedConnection(group.replica, new MemoryBudget(1 << 26))
-            .sendRequests(List.of(request));
-    cluster.runUntil(() -> !connection.getReplies().isEmpty());
-    return connection.calls.getFirst().findReply();
+    assertThat(TestConnection.format(cluster.callFeed(group, cursor))).contains("CURSORINVALID");
   }
 }

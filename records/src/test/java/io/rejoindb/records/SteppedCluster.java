@@ -15,15 +15,21 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.moves.SlotMover;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.ChangeBatch;
+import io.rejoindb.resp.feed.ChangeBatchCodec;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +240,22 @@ final class SteppedCluster {
             ids.contains(message.target)
                 || (message.request instanceof MoveRequest.Survey(var sender)
                     && ids.contains(sender.group()));
+  }
+
+  ChangeBatch readBatch(Group group, String cursor) {
+    return ChangeBatchCodec.decodeBatch(callFeed(group, cursor));
+  }
+
+  Reply callFeed(Group group, String cursor) {
+    byte[][] words = TestConnection.splitWords("RJ.CHANGES key " + cursor);
+    Request request =
+        Request.ofFeed(
+            FeedCommand.parseRequest(words, group.id), words, HashSlots.computeSlot(words[1]));
+    SteppedConnection connection =
+        new SteppedConnection(group.replica, new MemoryBudget(1 << 26))
+            .sendRequests(List.of(request));
+    runUntil(() -> !connection.getReplies().isEmpty());
+    return connection.calls.getFirst().findReply();
   }
 
   void finishMoves() {

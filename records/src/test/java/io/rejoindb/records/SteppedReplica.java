@@ -72,6 +72,9 @@ final class SteppedReplica implements ServingPort, Workers {
   boolean isApplyHeld;
   boolean isCpuSaturated;
 
+  /** Whether the session lasts although no quorum confirms it. */
+  boolean isDeposed;
+
   private final Random random;
   private final List<Map.Entry<Pool, Runnable>> workerTasks = new ArrayList<>();
   private final ArrayDeque<Map.Entry<byte[], ProposalCallback>> proposals = new ArrayDeque<>();
@@ -227,6 +230,9 @@ final class SteppedReplica implements ServingPort, Workers {
 
   @Override
   public void confirmRead(ServingSession session, ReadCallback callback) {
+    if (isDeposed) {
+      return;
+    }
     if (session.equals(service.findSession())) {
       callback.onConfirmed(new LogIndex(log.size()));
     } else {

@@ -11,7 +11,9 @@ import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.Transaction;
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
@@ -209,6 +211,29 @@ class ChangeFeedTest {
 
     Files.writeString(cursorFile, Files.readString(cursorFile).substring(0, 20));
     assertThat(Cli.run(arguments).errorOutput()).contains(cursorFile + ": the cursor is damaged");
+  }
+
+  @Test
+  void commandContinuesAfterAPasswordRotation() throws Exception {
+    LocalCluster cluster = startCluster(1, Map.of());
+    RejoinClient client = clusters.connect(cluster);
+    Path cursorFile = clusters.createDirectory().resolve("cursor");
+    try (ChangeFeed feed = client.openFeed(ChangeFeed.Start.NOW)) {
+      Files.writeString(cursorFile, feed.getCursor());
+    }
+    client.execute(Commands.set("order", "paid"));
+    Path passwordFile = cluster.getConfig().getSecrets().getPasswordFile(AccessRole.READ_ONLY);
+    String password = Files.readString(passwordFile);
+    TextFiles.replaceFile(passwordFile, "x".repeat(32), TextFiles.OWNER_ONLY);
+
+    try (Cli changes =
+        Cli.start(
+            "changes", "--config", cluster.getConfig().getFile(), "--cursor-file", cursorFile)) {
+      changes.waitForOutput("WRONGPASS");
+      TextFiles.replaceFile(passwordFile, password, TextFiles.OWNER_ONLY);
+
+      changes.waitForOutput("paid");
+    }
   }
 
   /**

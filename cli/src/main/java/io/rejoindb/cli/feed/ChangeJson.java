@@ -10,10 +10,8 @@ import io.rejoindb.client.FeedTransaction;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.resp.feed.SlotRanges;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +21,22 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeJson {
   private ChangeJson() {}
 
-  /** Returns one object for each change of {@code transaction}. */
-  public static List<JsonObject> encodeTransaction(FeedTransaction transaction) {
-    List<JsonObject> lines = new ArrayList<>();
-    for (Change change : transaction.changes()) {
-      JsonObject line = encodeChange(change);
-      line.addProperty("group", transaction.group());
-      line.addProperty("index", transaction.index());
-      line.addProperty("time", transaction.timeMillis());
-      line.addProperty("copy", transaction.isCopy());
-      line.addProperty("last", lines.size() + 1 == transaction.changes().size());
-      lines.add(line);
-    }
-    return lines;
+  /** Returns the line of the change at {@code changeIndex} of {@code transaction}. */
+  static JsonObject encodeLine(FeedTransaction transaction, int changeIndex) {
+    JsonObject line = encodeChange(transaction.changes().get(changeIndex));
+    line.addProperty("group", transaction.group());
+    line.addProperty("index", transaction.index());
+    line.addProperty("time", transaction.timeMillis());
+    line.addProperty("copy", transaction.isCopy());
+    line.addProperty("last", changeIndex + 1 == transaction.changes().size());
+    return line;
+  }
+
+  static JsonObject encodeCursor(String cursor) {
+    JsonObject line = new JsonObject();
+    line.addProperty("kind", "cursor");
+    line.addProperty("cursor", cursor);
+    return line;
   }
 
   /** Encodes a write, a deletion or a flush. */

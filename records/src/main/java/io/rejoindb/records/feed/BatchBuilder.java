@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A method throws a {@link MemoryShortageException} if the batch outgrows its memory.
  */
 public final class BatchBuilder {
-  /** Roughly the heap of a change and its reply, without keys and values. */
-  static final int CHANGE_OVERHEAD_BYTES = 512;
-
   /** A batch ends after the entry that reaches this size, not counting a page. */
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
@@ -170,11 +167,11 @@ public final class BatchBuilder {
 
   /** Returns false if the entry must start the next batch, so that a consumer can delay it. */
   private boolean tryAddContent(DataEntry data) throws IOException {
-    ChangeDecoder.DecodedEntry entry = decoder.decodeEntry(data);
-    long changeCount = entry.transactions().stream().mapToLong(each -> each.changes().size()).sum();
-    long overheadBytes = CHANGE_OVERHEAD_BYTES * changeCount;
+    long overheadBytes = ChangeDecoder.estimateOverheadBytes(data);
     memory.holdBytesWithoutLimit(overheadBytes);
     batchBytes += overheadBytes;
+    ChangeDecoder.DecodedEntry entry =
+        StreamStarts.limitToStream(decoder.decodeEntry(data), start.streamRevision());
     OwnershipChange change =
         OwnershipChange.compare(slots, start.streamRevision(), entry.ownership());
     if (!change.acquired().isEmpty() && !transactions.isEmpty()) {

@@ -3,6 +3,7 @@ package io.rejoindb.records.feed;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
@@ -63,7 +64,7 @@ record CopyPage(
         StoredRecord record = records.readBody(header);
         byte[] key = record.getKey();
         keyspace.countReadBytes(
-            (long) BatchBuilder.CHANGE_OVERHEAD_BYTES + key.length + record.row().length);
+            (long) ChangeDecoder.CHANGE_OVERHEAD_BYTES + key.length + record.row().length);
         if (record.isString()) {
           byte[] value = keyspace.readRange(record, 0, record.getLength());
           writes.add(

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.ChangeDecoder.DecodedEntry;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -19,9 +20,6 @@ import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.records.store.ScanOrder;
@@ -38,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * and a row records where.
  */
 public final class StreamStarts {
-  private static final byte ROW_TAG = 's';
-
   private StreamStarts() {}
 
   /** {@code position} precedes the stream's first entry, which replaces {@code previous}. */
@@ -56,11 +52,7 @@ public final class StreamStarts {
     if (previous.getOwnedSlots().isEmpty()) {
       SlotRows.insertRow(
           keyspace,
-          RowKey.of(
-              RowFamily.OWNERSHIP
-                  .allocateKey(1 + Long.BYTES)
-                  .put(ROW_TAG)
-                  .putLong(previous.revision())),
+          OwnershipRows.createStreamStartKey(previous.revision()),
           Encoder.encode(
               previous,
               (out, ownership) -> {
@@ -153,19 +145,35 @@ public final class StreamStarts {
         transactions);
   }
 
+  /**
+   * Returns the part of {@code entry} that belongs to the stream of {@code streamRevision}. One
+   * entry can release a group's last slots and start its next stream. Its transactions then belong
+   * to that one, since the released slots were frozen.
+   */
+  static DecodedEntry limitToStream(DecodedEntry entry, long streamRevision) {
+    byte[] row = entry.streamStartRow();
+    Start start = row == null ? null : decodeStart(row);
+    return start == null || start.getRevision() <= streamRevision
+        ? entry
+        : new DecodedEntry(
+            entry.timeMillis(), List.of(), entry.changesStaging(), start.previous, null);
+  }
+
+  private static Start decodeStart(byte[] row) {
+    return Decoder.decode(
+        ByteBuffer.wrap(row),
+        in ->
+            new Start(
+                ValueCodec.readHistoryId(in),
+                ValueCodec.readPosition(in),
+                OwnershipRows.decodeOwnership(in)));
+  }
+
   private static @Nullable Start findLatestStart(
       RowReader rows, Predicate<SlotOwnership> previousFilter) {
-    RowRange range = RowRange.ofPrefix(RowFamily.OWNERSHIP.allocateKey(1).put(ROW_TAG).array());
-    try (RowCursor starts = rows.openCursor(range, ScanOrder.DESCENDING)) {
+    try (RowCursor starts = rows.openCursor(OwnershipRows.STREAM_STARTS, ScanOrder.DESCENDING)) {
       while (starts.advance()) {
-        Start start =
-            Decoder.decode(
-                ByteBuffer.wrap(starts.getValue()),
-                in ->
-                    new Start(
-                        ValueCodec.readHistoryId(in),
-                        ValueCodec.readPosition(in),
-                        OwnershipRows.decodeOwnership(in)));
+        Start start = decodeStart(starts.getValue());
         if (previousFilter.test(start.previous)) {
           return start;
         }

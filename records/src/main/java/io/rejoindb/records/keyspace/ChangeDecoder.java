@@ -17,6 +17,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.CommittedTransaction;
 import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.resp.feed.PackedFields;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * entries it holds only the chunks of staged values.
  */
 public final class ChangeDecoder {
+  /** Roughly the heap of a change and its reply, without keys and values. */
+  public static final int CHANGE_OVERHEAD_BYTES = 512;
+
+  /** The same for a field of a large hash. */
+  private static final int FIELD_OVERHEAD_BYTES = 256;
+
   private Map<RowKey, byte[]> chunks = new HashMap<>();
   private List<ChunkedValue> stagedValues = List.of();
 
@@ -44,12 +51,14 @@ public final class ChangeDecoder {
    * @param changesStaging whether a decoder that starts at this entry misses no chunk of a later
    *     one
    * @param ownership null unless the entry writes it
+   * @param streamStartRow the value of the row with which the entry starts a stream, or null
    */
   public record DecodedEntry(
       long timeMillis,
       List<CommittedTransaction> transactions,
       boolean changesStaging,
-      @Nullable SlotOwnership ownership) {}
+      @Nullable SlotOwnership ownership,
+      byte @Nullable [] streamStartRow) {}
 
   /** An entry stores a value that was staged before the decoder's first entry. */
   public static final class MissingChunkException extends RuntimeException {
@@ -58,6 +67,18 @@ public final class ChangeDecoder {
     MissingChunkException(ChunkedValue value, int index) {
       super("chunk %d of %s was staged before the first decoded entry".formatted(index, value));
     }
+  }
+
+  /**
+   * Returns roughly the heap that the changes of {@code data} take beyond its payload, without
+   * decoding them.
+   *
+   * @throws IOException as {@link #decodeEntry} does
+   */
+  public static long estimateOverheadBytes(DataEntry data) throws IOException {
+    OverheadCounter counter = new OverheadCounter();
+    EntryPayload.visitContent(data.payload(), counter);
+    return counter.overheadBytes;
   }
 
   /** Returns roughly the size of the chunks that the decoder holds. */
@@ -78,7 +99,12 @@ public final class ChangeDecoder {
             .map(changes ->
                 new CommittedTransaction(data.index().value(), entry.timeMillis, false, changes))
             .toList();
-    return new DecodedEntry(entry.timeMillis, transactions, entry.changesStaging, entry.ownership);
+    return new DecodedEntry(
+        entry.timeMillis,
+        transactions,
+        entry.changesStaging,
+        entry.ownership,
+        entry.streamStartRow);
   }
 
   /** Like {@link #decodeEntry}, but only takes the entry's staged chunks. */
@@ -138,6 +164,39 @@ public final class ChangeDecoder {
     }
   }
 
+  private static final class OverheadCounter implements EntryVisitor {
+    long overheadBytes;
+    private boolean isTransferred;
+
+    @Override
+    public void visitAnnotation(EntryAnnotation annotation) {
+      isTransferred = annotation.kind() == EntryAnnotation.Kind.TRANSFERRED;
+    }
+
+    @Override
+    public void visitRow(RowKey key, byte @Nullable [] value) {
+      byte family = key.bytes()[0];
+      if (family == RowFamily.RECORD.getPrefix()) {
+        if (!isTransferred) {
+          // The offsets of a small hash take at most as much as its row.
+          boolean isSmallHash = value != null && new StoredRecord(key, value).isSmallHash();
+          overheadBytes += CHANGE_OVERHEAD_BYTES + (isSmallHash ? requireNonNull(value).length : 0);
+        }
+        isTransferred = false;
+      } else if (isFieldRow(key)) {
+        overheadBytes += FIELD_OVERHEAD_BYTES;
+      }
+    }
+
+    @Override
+    public void visitDeletedRange(RowRange range) {}
+  }
+
+  private static boolean isFieldRow(RowKey key) {
+    byte family = key.bytes()[0];
+    return family == RowFamily.FIELD.getPrefix() || family == RowFamily.CHUNKED_FIELD.getPrefix();
+  }
+
   private class ChunkCollector implements EntryVisitor {
     boolean changesStaging;
 
@@ -166,6 +225,7 @@ public final class ChangeDecoder {
     final List<List<Change>> transactions = new ArrayList<>();
     long timeMillis;
     @Nullable SlotOwnership ownership;
+    byte @Nullable [] streamStartRow;
 
     private OpenTransaction transaction = new OpenTransaction();
     private @Nullable EntryAnnotation recordAnnotation;
@@ -188,13 +248,14 @@ public final class ChangeDecoder {
       byte family = key.bytes()[0];
       if (family == RowFamily.RECORD.getPrefix()) {
         addChange(decodeRecordRow(key, value));
-      } else if (family == RowFamily.FIELD.getPrefix()
-          || family == RowFamily.CHUNKED_FIELD.getPrefix()) {
+      } else if (isFieldRow(key)) {
         transaction.fieldRows.put(key, Optional.ofNullable(value));
       } else if (key.equals(RowKeys.METADATA)) {
         timeMillis = KeyspaceMetadata.decode(value).clockMillis;
       } else if (value != null && key.equals(OwnershipRows.CONTENT_KEY)) {
         ownership = Decoder.decode(ByteBuffer.wrap(value), OwnershipRows::decodeOwnership);
+      } else if (OwnershipRows.STREAM_STARTS.contains(key)) {
+        streamStartRow = value;
       } else {
         super.visitRow(key, value);
       }
@@ -251,11 +312,12 @@ public final class ChangeDecoder {
     }
 
     private Change decodeHash(StoredRecord record, byte @Nullable [] baseKey) {
-      List<HashField> fields = new ArrayList<>();
+      List<HashField> fields;
       List<byte[]> removedNames = new ArrayList<>();
       if (record.isSmallHash()) {
-        fields.addAll(SmallHashCodec.decodeFields(record.wrapBody()));
+        fields = new PackedFields(record.row(), record.wrapBody().position());
       } else {
+        fields = new ArrayList<>();
         RowRange range = RowRange.ofPrefix(record.getFieldPrefix());
         transaction
             .fieldRows

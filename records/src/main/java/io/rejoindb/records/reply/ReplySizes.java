@@ -1,6 +1,7 @@
 package io.rejoindb.records.reply;
 
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.PackedFields;
 import java.util.List;
 
 /** Estimates the heap that a finished reply takes. */
@@ -20,6 +21,8 @@ public final class ReplySizes {
       case Reply.SimpleString(String text) -> addOverhead(text.length());
       case Reply.SimpleError(String message) -> addOverhead(message.length());
       case Reply.Verbatim(String text) -> addOverhead(text.length());
+      case Reply.Array(PackedFields.Elements elements) ->
+          addOverhead(2L * ELEMENT_OVERHEAD_BYTES + elements.getFields().getRetainedBytes());
       case Reply.Array(List<Reply> elements) -> estimateElements(elements);
       case Reply.Set(List<Reply> elements) -> estimateElements(elements);
       case Reply.Pairs(List<Reply> elements) -> estimateElements(elements);

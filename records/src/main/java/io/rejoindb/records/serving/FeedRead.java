@@ -59,16 +59,14 @@ final class FeedRead {
     startNanos = loop.getNanos();
   }
 
-  /** Entries need no barrier: those of a deposed leader are committed as well. */
+  /** A stream needs the barrier too: a deposed leader would report it as current. */
   void start(ReadBarrier barrier) {
     memory.reset();
-    if (arguments.cursor() instanceof FeedCursor.Stream cursor) {
-      queryEntries(new BatchBuilder(cursor, arguments.copySlot(), memory));
-      return;
-    }
     barrier.addListener(isPassed -> {
       if (!isPassed) {
         finish(Request.Outcome.NOT_LEADER);
+      } else if (arguments.cursor() instanceof FeedCursor.Stream cursor) {
+        queryEntries(new BatchBuilder(cursor, arguments.copySlot(), memory));
       } else if (arguments.cursor() instanceof FeedCursor.Handoff handoff) {
         readSnapshot(LogIndex.ZERO, snapshot -> resolveHandoff(handoff, snapshot));
       } else {

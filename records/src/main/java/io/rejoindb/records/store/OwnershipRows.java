@@ -22,7 +22,21 @@ public final class OwnershipRows {
   public static final RowKey CONTENT_KEY =
       RowKey.of(RowFamily.OWNERSHIP.allocateKey(1).put((byte) 'c'));
 
+  private static final byte STREAM_START_TAG = 's';
+
+  /** The rows that record where the streams of the change feed start. */
+  public static final RowRange STREAM_STARTS =
+      RowRange.ofPrefix(RowFamily.OWNERSHIP.allocateKey(1).put(STREAM_START_TAG).array());
+
   private OwnershipRows() {}
+
+  public static RowKey createStreamStartKey(long previousRevision) {
+    return RowKey.of(
+        RowFamily.OWNERSHIP
+            .allocateKey(1 + Long.BYTES)
+            .put(STREAM_START_TAG)
+            .putLong(previousRevision));
+  }
 
   public static long readRevision(RowReader rows) {
     byte[] row = rows.getValue(REVISION_KEY);

@@ -40,7 +40,7 @@ public record RowRange(RowKey start, RowKey end) {
     return order == ScanOrder.ASCENDING ? startAt(passed.end) : endBefore(passed.start);
   }
 
-  boolean contains(RowKey key) {
+  public boolean contains(RowKey key) {
     return key.compareTo(start) >= 0 && key.compareTo(end) < 0;
   }
 

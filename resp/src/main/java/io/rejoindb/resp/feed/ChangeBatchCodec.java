@@ -104,19 +104,27 @@ public final class ChangeBatchCodec {
   }
 
   private static Reply encodeHash(Change.HashWrite write) {
-    List<Reply> fields = new ArrayList<>(2 * write.fields().size());
-    for (HashField field : write.fields()) {
-      fields.add(Reply.bulk(field.name()));
-      fields.add(Reply.bulk(field.value()));
-    }
+    Reply fields = encodeFields(write.fields());
     return write.baseKey() == null
-        ? encodeWrite(HASH, write, Reply.array(fields))
+        ? encodeWrite(HASH, write, fields)
         : encodeWrite(
             HASH_PATCH,
             write,
             Reply.bulk(write.baseKey()),
-            Reply.array(fields),
+            fields,
             encodeList(write.removedNames(), Reply::bulk));
+  }
+
+  private static Reply encodeFields(List<HashField> fields) {
+    if (fields instanceof PackedFields packed) {
+      return packed.toReply();
+    }
+    List<Reply> elements = new ArrayList<>(2 * fields.size());
+    for (HashField field : fields) {
+      elements.add(Reply.bulk(field.name()));
+      elements.add(Reply.bulk(field.value()));
+    }
+    return Reply.array(elements);
   }
 
   private static Reply encodeWrite(Reply kind, Change.Write write, Reply... content) {

@@ -1,0 +1,111 @@
+package io.rejoindb.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import io.rejoindb.client.FeedTransaction;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes changes as JSON lines, and tracks the cursor up to which they are delivered: read from a
+ * pipe, or synced to a regular file.
+ */
+public final class ChangeOutput {
+  private static final int FILE_TYPE_MASK = 0170000;
+  private static final int FILE_TYPE_PIPE = 0010000;
+
+  private final FileDescriptor descriptor;
+  private final OutputStream output;
+  private final boolean isRegularFile;
+  private final boolean printsCursors;
+
+  /** Reports the unread bytes of a pipe, also at its writing end. Null for any other output. */
+  private final @Nullable FileInputStream pipe;
+
+  private final Queue<Checkpoint> undeliveredCheckpoints = new ArrayDeque<>();
+  private long writtenBytes;
+  private String lastCursor = "";
+
+  /** {@code cursor} continues after the first {@code writtenBytes} of the output. */
+  private record Checkpoint(long writtenBytes, String cursor) {}
+
+  /** {@code path} names the file that {@code descriptor} has open. */
+  public ChangeOutput(FileDescriptor descriptor, Path path, boolean printsCursors)
+      throws IOException {
+    this.descriptor = descriptor;
+    this.printsCursors = printsCursors;
+    // Unlike System.out, this reports a closed pipe.
+    output = new BufferedOutputStream(new FileOutputStream(descriptor));
+    isRegularFile = Files.isRegularFile(path);
+    boolean isPipe =
+        Files.exists(path)
+            && ((int) Files.getAttribute(path, "unix:mode") & FILE_TYPE_MASK) == FILE_TYPE_PIPE;
+    pipe = isPipe ? new FileInputStream(descriptor) : null;
+    if (isRegularFile && Files.isReadable(path) && endsWithinLine(path)) {
+      output.write('\n');
+    }
+  }
+
+  /** Writes {@code transactions}, after which the feed is at {@code cursor}. */
+  public void writeChanges(List<FeedTransaction> transactions, String cursor) throws IOException {
+    for (FeedTransaction transaction : transactions) {
+      for (int index = 0; index < transaction.changes().size(); index++) {
+        writeLine(ChangeJson.encodeLine(transaction, index));
+      }
+    }
+    if (!cursor.equals(lastCursor)) {
+      lastCursor = cursor;
+      if (printsCursors) {
+        writeLine(ChangeJson.encodeCursor(cursor));
+      }
+      // Without new lines, the cursor replaces the previous one, which bounds the queue.
+      undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes == writtenBytes);
+      undeliveredCheckpoints.add(new Checkpoint(writtenBytes, cursor));
+    }
+    output.flush();
+  }
+
+  /** Returns the latest cursor that has been delivered since the previous call, or null. */
+  public @Nullable String takeDeliveredCursor() throws IOException {
+    if (isRegularFile && !undeliveredCheckpoints.isEmpty()) {
+      descriptor.sync();
+    }
+    long deliveredBytes = Math.max(0, writtenBytes - countUnreadBytes());
+    String cursor = null;
+    while (!undeliveredCheckpoints.isEmpty()
+        && undeliveredCheckpoints.element().writtenBytes <= deliveredBytes) {
+      cursor = undeliveredCheckpoints.remove().cursor;
+    }
+    return cursor;
+  }
+
+  public int countUnreadBytes() throws IOException {
+    return pipe == null ? 0 : pipe.available();
+  }
+
+  private void writeLine(JsonObject line) throws IOException {
+    byte[] bytes = (line + "\n").getBytes(UTF_8);
+    output.write(bytes);
+    writtenBytes += bytes.length;
+  }
+
+  /** Returns whether a killed writer has left a partial line, which would corrupt the next one. */
+  private static boolean endsWithinLine(Path path) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(Math.max(0, file.length() - 1));
+      return file.length() > 0 && file.read() != '\n';
+    }
+  }
+}

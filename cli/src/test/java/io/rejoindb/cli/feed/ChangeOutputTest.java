@@ -1,0 +1,58 @@
+package io.rejoindb.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.client.FeedTransaction;
+import io.rejoindb.resp.feed.Change;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangeOutputTest {
+  private static final List<FeedTransaction> DELETION =
+      List.of(
+          new FeedTransaction(
+              0, 1, 0, false, List.of(new Change.Deletion("a".getBytes(UTF_8), 1, false))));
+
+  @Test
+  void cursorPassesOnlyLinesThatWereReadFromThePipe(@TempDir Path directory) throws Exception {
+    Path path = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      output.writeChanges(List.of(), "start");
+      output.writeChanges(DELETION, "first");
+      output.writeChanges(DELETION, "second");
+
+      assertThat(output.takeDeliveredCursor()).isEqualTo("start");
+      assertThat(pipe.readLine()).contains("delete");
+      assertThat(output.takeDeliveredCursor()).isEqualTo("first");
+      assertThat(output.takeDeliveredCursor()).isNull();
+      assertThat(pipe.readLine()).contains("delete");
+      assertThat(output.takeDeliveredCursor()).isEqualTo("second");
+    }
+  }
+
+  @Test
+  void changesAndTheirCursorFollowAPartialLineOnLinesOfTheirOwn(@TempDir Path directory)
+      throws IOException {
+    Path path = Files.writeString(directory.resolve("changes"), "{\"kind");
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      ChangeOutput output = new ChangeOutput(file.getFD(), path, true);
+      output.writeChanges(DELETION, "first");
+
+      assertThat(output.takeDeliveredCursor()).isEqualTo("first");
+    }
+    assertThat(Files.readAllLines(path))
+        .satisfiesExactly(
+            line -> assertThat(line).isEqualTo("{\"kind"),
+            line -> assertThat(line).startsWith("{\"kind\":\"delete\""),
+            line -> assertThat(line).isEqualTo("{\"kind\":\"cursor\",\"cursor\":\"first\"}"));
+  }
+}

@@ -1,0 +1,8 @@
+# A deposed leader reported the feed as current
+
+- **Found by** an independent test of the clients and the feed.
+- **Symptom:** the leader was cut off from its peers, and its successor acknowledged a write. `hasReached` for a later time became true without that write.
+- **Cause:** a read of a stream skipped the read barrier, because a deposed leader's entries are committed too. But the state `current` came from its outdated commit index.
+- **Fix:** every `RJ.CHANGES` passes the barrier first.
+- **Cost:** one confirmation round for each call, shared with other reads; not measured. A leader without a quorum no longer delivers the entries that it has.
+- **Test:** `FeedMemoryTest.deposedLeaderDoesNotReportThatACursorIsCurrent`.
