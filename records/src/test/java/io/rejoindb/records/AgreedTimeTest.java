@@ -16,13 +16,15 @@ class AgreedTimeTest extends ServingFixture {
     leader.uncertaintyMillis = HOUR_MILLIS;
     leader.timeMillis.addAndGet(HOUR_MILLIS);
 
-    client.call("SET b 2 PXAT " + (startMillis + 60_000));
-    client.call("SET c 3 EX 60");
+    assertThat(client.call("SET b 2 PXAT " + (startMillis + 60_000))).isEqualTo("OK");
+    assertThat(client.call("SET c 3 PXAT " + (startMillis + 2 * HOUR_MILLIS))).isEqualTo("OK");
+    leader.uncertaintyMillis = 0;
+    leader.timeMillis.set(startMillis);
     assertThat(client.call("GET a")).isEqualTo("1");
     assertThat(client.call("GET b")).isEqualTo("2");
-    assertThat(client.call("TTL c")).isEqualTo("60");
 
-    leader.timeMillis.addAndGet(60_000);
+    leader.uncertaintyMillis = HOUR_MILLIS;
+    leader.timeMillis.addAndGet(HOUR_MILLIS + 60_000);
     assertThat(client.call("KEYS *")).isEqualTo("[c]");
   }
 

@@ -68,6 +68,10 @@ final class SteppedReplica implements ServingPort, Workers {
 
   double missRate;
   long clockSkewMillis;
+
+  /** How far the time that a majority has not passed is ahead of the one that it has reached. */
+  long uncertaintyMillis;
+
   boolean isCommitHeld;
   boolean isApplyHeld;
   boolean isCpuSaturated;
@@ -97,9 +101,11 @@ final class SteppedReplica implements ServingPort, Workers {
             () -> random.nextDouble() < missRate);
     countingStore = new CopyCountingStore(store);
     AgreedClock clock =
-        () ->
-            AgreedTime.ofMillis(
-                START_MILLIS + clockSkewMillis + TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
+        () -> {
+          long reachedMillis =
+              START_MILLIS + clockSkewMillis + TimeUnit.NANOSECONDS.toMillis(loop.getNanos());
+          return new AgreedTime(reachedMillis, reachedMillis + uncertaintyMillis);
+        };
     ServingOptions options =
         new ServingOptions(MAX_QUEUE_DELAY, maxLoopWorkBytes, TokenPolicy.DEFAULT, clock);
     service =

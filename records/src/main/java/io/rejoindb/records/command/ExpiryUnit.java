@@ -46,7 +46,7 @@ enum ExpiryUnit {
   }
 
   private long getOrigin(KeyspaceReader keyspace) {
-    return isRelative ? keyspace.getTime().currentMillis() : 0;
+    return isRelative ? keyspace.getExactTime().currentMillis() : 0;
   }
 
   private static CommandException createError(Arguments arguments) {

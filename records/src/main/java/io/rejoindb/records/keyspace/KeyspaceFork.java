@@ -67,7 +67,9 @@ public final class KeyspaceFork {
     }
     AgreedTime forkTime =
         new AgreedTime(metadata.clockMillis, Math.max(time.currentMillis(), metadata.clockMillis));
-    opened.time = new ReadTime(() -> forkTime);
+    // The lower bound is the logged clock, so only the writer's time shows whether clocks agree.
+    boolean isExact = opened.isDryRun() || time.isExact();
+    opened.time = new ReadTime(() -> forkTime, _ -> isExact);
     opened.getTokens().withholdResults();
     opened.getChunks().adoptStagedValues(stagedValues);
     if (creationCounts != null) {

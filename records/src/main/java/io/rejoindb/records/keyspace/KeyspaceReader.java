@@ -158,6 +158,11 @@ public class KeyspaceReader {
     return time.getTime();
   }
 
+  /** Like {@link #getTime}, but throws an {@link UncertainTimeException} if the clocks disagree. */
+  public final AgreedTime getExactTime() {
+    return time.getExactTime();
+  }
+
   public final long getLoggedClockMillis() {
     return getMetadata().clockMillis;
   }
@@ -343,7 +348,14 @@ public class KeyspaceReader {
 
   final boolean isExpired(StoredRecord record) {
     long expiryTime = record.getExpiryTime();
-    return expiryTime != StoredRecord.NO_EXPIRY && hasPassed(expiryTime);
+    if (expiryTime == StoredRecord.NO_EXPIRY) {
+      return false;
+    }
+    boolean hasPassed = hasPassed(expiryTime);
+    if (!hasPassed && time.isUncertain(expiryTime)) {
+      throw new UncertainTimeException();
+    }
+    return hasPassed;
   }
 
   private RowKey getRecordKey(byte[] key) {

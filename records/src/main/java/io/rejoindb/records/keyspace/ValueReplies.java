@@ -55,6 +55,10 @@ public final class ValueReplies {
     Reply reply = reader.readAggregate(keyspace, keys.size(), false);
     if (reply instanceof Reply.StreamedAggregate) {
       keyspace.checkExpiriesAreLogged();
+      // A reply cannot be refused once it is being streamed.
+      if (keyspace.time.isUncertain()) {
+        keys.subList(remainingKeys.nextIndex(), keys.size()).forEach(keyspace::peekRecord);
+      }
     }
     return reply;
   }

@@ -14,6 +14,7 @@ import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.keyspace.UncertainTimeException;
 import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.RowKey;
@@ -345,6 +346,21 @@ public final class Request {
    * request that throws or is deferred may be executed again.
    */
   void execute(KeyspaceReader keyspace) {
+    try {
+      computeReply(keyspace);
+    } catch (UncertainTimeException refusal) {
+      discardEffects(keyspace);
+      refuseExecution(refusal.toReply());
+    }
+  }
+
+  private static void discardEffects(KeyspaceReader keyspace) {
+    if (keyspace instanceof KeyspaceWriter writer) {
+      writer.rollBackRequest();
+    }
+  }
+
+  private void computeReply(KeyspaceReader keyspace) {
     reply = findEarlierRefusal();
     keyspace.beginRequest(resources);
     wasSlotUnavailable = reply == null && !isServedUnder(keyspace.getOwnership());
@@ -373,9 +389,7 @@ public final class Request {
         markRefused(reply);
       }
     } catch (MemoryShortageException shortage) {
-      if (keyspace instanceof KeyspaceWriter writer) {
-        writer.rollBackRequest();
-      }
+      discardEffects(keyspace);
       defer(shortage);
     }
   }

@@ -1,0 +1,18 @@
+# One wrong clock gave wrong times to live while two members were down
+
+**Found by** the project's own analysis, which `docs/clocks.md` listed as a limit. An independent test showed it on real processes.
+
+**Symptom.** With two of five members down and a third clock an hour ahead, `TTL` of a key set with `EX 600` was 0, and `EX 2` lasted an
+hour. With the clock behind, a key with `EX 2` was still returned after 6 s.
+
+**Cause.** With three samples, the two bounds of the agreed time are the slowest and the fastest clock. Commands used them however far apart they were.
+
+**Fix.** While the bounds are over a second apart, a request is refused if it needs a relative time, or meets a key that expires between them.
+The refusal rolls the whole request back. A streamed `MGET` looks its remaining keys up first. Taking the median of three would have kept
+serving, but two wrong clocks, a minority of five, could then expire keys early.
+
+**Cost.** Availability: in that state, relative times to live and the keys in question get `NOTAPPLIED`, even a plain `SET` of such a key. The
+same holds while the quickest recent round trips to a majority take over a second.
+
+**Test.** `UncertainTimeTest`. `AgreedTimeTest.keyExpiresOnlyWhenAMajorityHasReachedItsTime` expected the old answers. It now checks that the
+keys still exist once the clocks agree again.
