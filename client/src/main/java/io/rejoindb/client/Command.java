@@ -130,7 +130,14 @@ public final class Command<T> {
   }
 
   byte[] getKey() {
-    return arguments[1];
+    boolean hasKeyAtIndexTwo = arguments.length > 2 && (hasName("MSETEX") || hasName("MEMORY"));
+    return arguments[hasKeyAtIndexTwo ? 2 : 1];
+  }
+
+  private boolean hasName(String name) {
+    return arguments[0].length == name.length()
+        && (arguments[0][0] & ~0x20) == name.charAt(0)
+        && toString().equalsIgnoreCase(name);
   }
 
   /** Returns whether the request or its expected reply is large. */

@@ -57,8 +57,9 @@ final class GroupRouter implements LeaderSearch.Listener {
     this.slotRouter = slotRouter;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
     this.refresher = new GroupRefresher(context.identity(), connections, groupCount);
-    this.awaitingLeader = new CallQueue(context.settings().maxQueuedCalls());
-    this.inBackoff = new CallQueue(context.settings().maxQueuedCalls());
+    // The shedder has admitted these calls, by traffic class.
+    this.awaitingLeader = new CallQueue(Integer.MAX_VALUE);
+    this.inBackoff = new CallQueue(Integer.MAX_VALUE);
     this.shedder = shedder;
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }

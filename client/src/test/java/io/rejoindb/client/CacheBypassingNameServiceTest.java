@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CacheBypassingNameServiceTest {
@@ -21,6 +23,24 @@ class CacheBypassingNameServiceTest {
 
     assertThat(service.lookUpName("orders.test", 1).get(0).getHostAddress()).isEqualTo("127.0.0.3");
     assertThat(InetAddress.getAllByName("orders.test")[0].getHostAddress()).isEqualTo("127.0.0.2");
+  }
+
+  @Test
+  void shortNameGetsAnUncachedSpellingEverySecond() {
+    long lookupIntervalMillis = 200;
+    Map<Long, Long> expiryMillisBySpelling = new HashMap<>();
+    long lastFreshMillis = 0;
+
+    for (long index = 0; index < 1_000; index++) {
+      long nowMillis = index * lookupIntervalMillis;
+      long spelling =
+          CacheBypassingNameService.selectVariant("redis", index, nowMillis * 1_000_000) % 32;
+      if (expiryMillisBySpelling.getOrDefault(spelling, 0L) <= nowMillis) {
+        expiryMillisBySpelling.put(spelling, nowMillis + 30_000);
+        lastFreshMillis = nowMillis;
+      }
+      assertThat(nowMillis - lastFreshMillis).isLessThanOrEqualTo(1_000);
+    }
   }
 
   @Test

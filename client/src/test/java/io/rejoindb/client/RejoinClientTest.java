@@ -135,6 +135,35 @@ class RejoinClientTest {
   }
 
   @Test
+  void findsAKeyThatFollowsACountOrASubcommand() {
+    client.execute(Command.write(Arguments.encodeAll("msetex", "1", "key", "value", "EX", "9")));
+
+    assertThat(first.dataRequests.get(0)).startsWith("RJ.ONCE", "key");
+    assertThat(Command.read(Arguments.encodeAll("MEMORY", "USAGE", "key")).computeSlot())
+        .isEqualTo(READ.computeSlot());
+  }
+
+  @Test
+  void queuesTheLimitOfReadsAndOfWritesWhileNoMemberLeads() throws Exception {
+    try (RejoinClient small = createBuilder().maxQueuedCalls(1).build()) {
+      small.execute(WRITE);
+      first.isSilent = true;
+      second.isSilent = true;
+      CompletableFuture<Long> write = small.submit(WRITE);
+      CompletableFuture<Long> read = small.submit(READ);
+      waitUntil(() -> first.dataRequests.size() == 3);
+
+      first.close();
+      long probeCount = third.countCommands("DBSIZE");
+      waitUntil(() -> third.countCommands("DBSIZE") > probeCount + 3);
+      electLeader(third);
+
+      assertThat(write.join()).isOne();
+      assertThat(read.join()).isOne();
+    }
+  }
+
+  @Test
   void triesEveryIpAddressOfASeed() throws IOException {
     Files.writeString(
         Path.of(System.getProperty("jdk.net.hosts.file")),
