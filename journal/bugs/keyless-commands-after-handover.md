@@ -9,4 +9,9 @@
 **Not fixed.** An attempt answered these reads with `ASK`, which redis-py follows by address. The exceptions ended, but 2 of 24 clients then counted 283 of 200 keys. After a `MOVED` for one slot,
 the library listed both the former and the new leader as primaries, and summed both answers. Forwarding the read would give it the same two answers. A wrong count is worse than an exception, so the attempt was undone.
 
-**How to avoid it.** Repeat the call: the library has reloaded its slot map by then.
+An independent test of the clients later found the same cause in Jedis, whose `scanIteration` visits followers and so fails on a healthy cluster, and in Spring's `keys`, `scan` and `randomKey`.
+Jedis follows no `ASK` there either. Relaying `SCAN` to the leader would cure that, but the forwarding link exists only after a handover, and carries replies of only 32 KiB. It was not built.
+
+**How to avoid it.** In redis-py, repeat the call. In Jedis, scan each primary through a connection of its own, and send a command with a key to refresh the slot map.
+
+**Test.** `StockClientsTest.jedisScansTheCluster`, which is expected to fail.

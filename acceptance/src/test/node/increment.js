@@ -13,11 +13,11 @@ const seeds = addresses
 function connectIoredis() {
   const cluster = new Cluster(seeds, {
     slotsRefreshInterval: 1000,
-    redisOptions: { connectTimeout: 500, socketTimeout: 2000 },
+    redisOptions: { connectTimeout: 500, socketTimeout: 3000 },
   });
   cluster.on('error', () => {});
   // ioredis returns to its seeds only when it reconnects.
-  const timer = setInterval(() => cluster.status === 'ready' && cluster.disconnect(true), 3000);
+  const timer = setInterval(() => cluster.status === 'ready' && cluster.disconnect(true), 4000);
   cluster.on('refresh', () => timer.refresh());
   return (key) => cluster.incr(key);
 }

@@ -12,7 +12,7 @@ from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
 
 seeds = [ClusterNode(host, int(port)) for host, port in (seed.split(":") for seed in sys.argv[1:])]
-client = RedisCluster(startup_nodes=seeds, dynamic_startup_nodes=False, socket_timeout=2,
+client = RedisCluster(startup_nodes=seeds, dynamic_startup_nodes=False, reinitialize_steps=0, socket_timeout=3,
                       socket_connect_timeout=0.5, retry=Retry(ConstantBackoff(0.1), 3))
 
 for line in sys.stdin:

@@ -51,9 +51,9 @@ final class RecoveringClients {
             .clientConfig(
                 DefaultJedisClientConfig.builder()
                     .connectionTimeoutMillis(500)
-                    .socketTimeoutMillis(1_000)
+                    .socketTimeoutMillis(3_000)
                     .build())
-            .maxTotalRetriesDuration(Duration.ofSeconds(4))
+            .maxTotalRetriesDuration(Duration.ofSeconds(10))
             .build();
     return new CounterClient(client::incr, client);
   }

@@ -14,16 +14,22 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.data.redis.connection.lettuce.LettuceConnection;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClusterClient;
+import redis.clients.jedis.exceptions.JedisMovedDataException;
 
 /** Unmodified Redis clients against real processes. */
 class StockClientsTest {
@@ -37,6 +43,21 @@ class StockClientsTest {
     LocalCluster cluster = startCluster();
 
     verifyRollingRestart(cluster, CounterClient.connectJedis(getAddresses(cluster)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "followers redirect commands without a key",
+      withExceptions = JedisMovedDataException.class)
+  void jedisScansTheCluster() throws Exception {
+    Address seed = getAddresses(startCluster()).getFirst();
+    var seeds = Set.of(new HostAndPort(seed.host(), seed.port()));
+    try (var client = RedisClusterClient.builder().nodes(seeds).build()) {
+      KEY_OF_EACH_GROUP.forEach(client::incr);
+
+      assertThat(client.scanIteration(100, "*").collect(new HashSet<>()))
+          .containsExactlyInAnyOrderElementsOf(KEY_OF_EACH_GROUP);
+    }
   }
 
   @Test

@@ -54,7 +54,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return Reply.error("NOTAPPLIED this group does not own slot " + slot);
     }
 
-    /** Returns the answer to a read that {@code redirection} sends to this group's leader. */
+    /** Returns the answer to a read that {@code redirection} sends to another process. */
     default Reply adaptReadRedirection(Request read, Reply redirection) {
       return redirection;
     }
@@ -435,7 +435,6 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       Reply error = replyForSlot.apply(request.getSlot());
       if (RequestSequence.isRedirection(error)) {
         request.markRedirected(replyForSlot);
-        error = request.isWrite() ? error : connection.adaptReadRedirection(request, error);
       }
       answerWithError(exchange, error);
     }
@@ -445,6 +444,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     Request request = exchange.getRequest();
     if (RequestSequence.isNotApplied(error)) {
       request.completeWithError(error);
+    } else if (!request.isWrite() && RequestSequence.isRedirection(error)) {
+      exchange.setReply(connection.adaptReadRedirection(request, error));
     } else {
       exchange.setReply(request.replaceWatchedRedirection(error));
     }

@@ -62,6 +62,10 @@ public final class WatchSet {
     return sessionIdentity != null;
   }
 
+  public synchronized boolean containsSlot(int slot) {
+    return slot >= 0 && slots.get(slot);
+  }
+
   synchronized BitSet listSlots() {
     return (BitSet) slots.clone();
   }

@@ -188,8 +188,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
-    return client.readRedirects.adaptRedirection(
-        (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+    return client.transaction.replaceWatchedRedirection(
+        read.getSlot(),
+        client.readRedirects.adaptRedirection(
+            (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT));
   }
 
   @Override

@@ -232,7 +232,8 @@ final class CommandInterpreter {
       client.sequence.addSlotRedirection(
           slot, each -> GroupRedirects.redirectFromLeader(client, each, owner));
     }
-    return GroupRedirects.createRedirect(client, slot, owner);
+    Reply redirection = GroupRedirects.createRedirect(client, slot, owner);
+    return isWrite ? redirection : client.transaction.replaceWatchedRedirection(slot, redirection);
   }
 
   private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {

@@ -24,6 +24,9 @@ final class Transaction {
   /** They all run in one call on an event loop, which can be the core's. */
   private static final int MAX_ACTION_COUNT = 256;
 
+  private static final Reply WATCH_LOST_ERROR =
+      Reply.error("NOTAPPLIED the leader or the slot's owner has changed since WATCH; start again");
+
   private sealed interface QueuedCommand {}
 
   private record QueuedRequest(Request request) implements QueuedCommand {}
@@ -38,6 +41,7 @@ final class Transaction {
   private long watchedBytes;
   private int actionCount;
   private boolean hasFailed;
+  private boolean isWatchLossReported;
 
   /** The reply to {@code EXEC} once the queue and the watched keys have been dropped. */
   private @Nullable Reply refusal;
@@ -107,9 +111,23 @@ final class Transaction {
     return Request.watch(watchSet, arguments, slot);
   }
 
+  /**
+   * Returns the reply to a read of {@code slot} that would get {@code redirection}. A library would
+   * follow it and go on with its transaction at a member where it watches nothing. Only the first
+   * such read gets an error instead, so that a client which never unwatches still finds the leader.
+   */
+  Reply replaceWatchedRedirection(int slot, Reply redirection) {
+    if (watchSet == null || isWatchLossReported || !watchSet.containsSlot(slot)) {
+      return redirection;
+    }
+    isWatchLossReported = true;
+    return WATCH_LOST_ERROR;
+  }
+
   void unwatchKeys() {
     watchSet = null;
     watchedBytes = 0;
+    isWatchLossReported = false;
     refusal = null;
   }
 

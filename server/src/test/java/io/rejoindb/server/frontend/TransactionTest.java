@@ -2,9 +2,13 @@ package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +62,24 @@ class TransactionTest extends FrontendTestBase {
     client.sendRaw("TI\r\nSET b 1\r\nEXEC\r\n");
 
     assertThat(client.receive(3)).containsExactly("OK", "QUEUED", "nil");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstReadOfAWatchedSlotGetsAnErrorInsteadOfARedirection(boolean hasSlotMoved)
+      throws IOException {
+    client.call("WATCH b");
+    if (hasSlotMoved) {
+      server.topology.setOwnership(
+          SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ALL, 1, new GroupId(1)));
+    } else {
+      server.replica.stopServing(ProposalCallback::onNotApplied);
+      server.setLeader("orders-0-1");
+    }
+
+    assertThat(client.call("GET a")).startsWith("-MOVED");
+    assertThat(client.call("GET b")).startsWith("-NOTAPPLIED").contains("since WATCH");
+    assertThat(client.call("GET b")).startsWith("-MOVED");
   }
 
   @Test
