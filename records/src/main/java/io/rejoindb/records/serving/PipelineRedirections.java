@@ -1,5 +1,7 @@
 package io.rejoindb.records.serving;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.resp.Reply;
 import java.util.BitSet;
 import java.util.function.IntFunction;
@@ -29,6 +31,10 @@ final class PipelineRedirections {
 
   @Nullable Reply findReply(int slot) {
     return replyForSlot == null ? null : replyForSlot.apply(slot);
+  }
+
+  IntFunction<Reply> getReplyForSlot() {
+    return requireNonNull(replyForSlot, "no write was redirected");
   }
 
   /** Adds {@code slot}, or with {@link Request#NO_SLOT} all slots, also to the later pipelines. */

@@ -54,6 +54,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return Reply.error("NOTAPPLIED this group does not own slot " + slot);
     }
 
+    /** Returns the error for a write to {@code slot} that must not be executed, or null. */
+    default @Nullable Reply findWriteRefusal(E exchange, int slot) {
+      return null;
+    }
+
     /** Returns the answer to a read that {@code redirection} sends to another process. */
     default Reply adaptReadRedirection(Request read, Reply redirection) {
       return redirection;
@@ -323,6 +328,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         continue;
       }
       if (next.getRequest().findEarlierRedirection() != null
+          || (next.getRequest().isWrite()
+              && sequence.findUnreadRefusal(next.getRequest().getKeySlot()) != null)
           || !stream.tryForward(next, loop, this)) {
         return false;
       }
@@ -339,11 +346,29 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       exchange.getRequest().completeWithError(redirection);
       return;
     }
+    if (refuseIfBehindUnreadRefusal(exchange)) {
+      return;
+    }
     if (submitted.isEmpty()) {
       sequence.endDeferral();
     }
     submitted.add(exchange);
     pipeline.submit(exchange.getRequest());
+  }
+
+  private boolean refuseIfBehindUnreadRefusal(E exchange) {
+    Request request = exchange.getRequest();
+    Reply error =
+        request.isWrite() ? connection.findWriteRefusal(exchange, request.getKeySlot()) : null;
+    if (error == null) {
+      return false;
+    }
+    if (RequestSequence.isRedirection(error)) {
+      // The writes behind it then get redirections too, which libraries follow.
+      request.markSlotRedirected(sequence.getLastRedirection());
+    }
+    request.completeWithError(error);
+    return true;
   }
 
   private void collectFinishedRequests() {

@@ -29,6 +29,10 @@ public final class RequestSequence {
   /** Those of the pipeline that is arriving. Each request keeps those of its own. */
   private PipelineRedirections redirections = new PipelineRedirections();
 
+  /** Those of all pipelines so far. The client may not have read any of them. */
+  private final PipelineRedirections allRedirections = new PipelineRedirections();
+
+  private boolean hasEndedRefusal;
   private long slotRedirectionCount;
   private volatile boolean isRefusalARedirection;
 
@@ -84,6 +88,7 @@ public final class RequestSequence {
 
   /** Accepts writes that are added from now on. All requests before the refusal must be done. */
   public synchronized void endRefusal() {
+    hasEndedRefusal |= hasOpenRefusal();
     lastCoveredNumber = lastNumber;
     firstRefusedNumber = NONE;
     endRedirection();
@@ -113,6 +118,7 @@ public final class RequestSequence {
   void markRedirected(PipelineRedirections pipeline, int slot, IntFunction<Reply> replyForSlot) {
     if (!hasIndependentWrites) {
       pipeline.addSlot(slot, replyForSlot);
+      allRedirections.addSlot(slot, replyForSlot);
       slotRedirectionCount += slot == Request.NO_SLOT ? 0 : 1;
     }
   }
@@ -124,6 +130,29 @@ public final class RequestSequence {
             && (findRefusal(number) != null ? isRefusalARedirection : pipeline.coversSlot(slot))
         ? pipeline.findReply(slot)
         : null;
+  }
+
+  /**
+   * Returns the error for a write to {@code slot} that would pass a refusal or redirection of an
+   * earlier pipeline, or null. Only a pause has ended that pipeline, which proves nothing.
+   */
+  public @Nullable Reply findUnreadRefusal(int slot) {
+    if (hasIndependentWrites) {
+      return null;
+    }
+    if (allRedirections.coversSlot(slot)) {
+      return allRedirections.findReply(slot);
+    }
+    return hasEndedRefusal ? EARLIER_WRITE_ERROR : null;
+  }
+
+  /** Returns whether {@link #findUnreadRefusal} has an error for every slot. */
+  public boolean refusesAllWrites() {
+    return findUnreadRefusal(Request.NO_SLOT) != null;
+  }
+
+  IntFunction<Reply> getLastRedirection() {
+    return allRedirections.getReplyForSlot();
   }
 
   /** Lets the deferred requests be executed. No request may be in flight. */

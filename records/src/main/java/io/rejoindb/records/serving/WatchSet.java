@@ -58,7 +58,7 @@ public final class WatchSet {
   }
 
   /** Returns whether a {@code WATCH} has been executed, which a redirected one is not. */
-  synchronized boolean isStarted() {
+  public synchronized boolean isStarted() {
     return sessionIdentity != null;
   }
 

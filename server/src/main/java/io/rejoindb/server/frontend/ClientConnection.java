@@ -187,6 +187,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public @Nullable Reply findWriteRefusal(Exchange exchange, int slot) {
+    return pipelineRefusal.findWriteRefusal(exchange, slot);
+  }
+
+  @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
     return client.transaction.replaceWatchedRedirection(
         read.getSlot(),
@@ -312,6 +317,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       router.routeHeldRequests();
       writer.encodeReadyReplies(loop.getMetrics());
     } while (readRequests());
+    Exchange unansweredWrite = pipelineRefusal.findUnansweredWrite();
+    if (unansweredWrite != null && writer.isNext(unansweredWrite)) {
+      router.close();
+      writer.discardReplies();
+    }
     router.flush();
     output.flush();
   }
@@ -396,9 +406,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void startExchange(Exchange exchange) {
     writer.addExchange(exchange);
-    hasWritten |=
-        exchange.getSequenceNumber() > 0
-            && (!exchange.hasRequest() || exchange.getRequest().isWrite());
+    hasWritten |= exchange.mayBeWrite();
     if (exchange.hasRequest()) {
       if (context.mirror().offerRequest(exchange.getRequest(), lastProgressNanos)) {
         loop.getMetrics().addCount(FrontendCounter.REQUESTS_MIRRORED, 1);

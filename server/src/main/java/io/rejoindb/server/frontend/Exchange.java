@@ -43,6 +43,7 @@ final class Exchange implements RequestRouter.Exchange {
   private @Nullable Reservation reservation;
   private long localReplyBytes;
   private boolean isRefusal;
+  private boolean isInTransaction;
   private boolean isOrdered = true;
   private long sequenceNumber;
   private int commandIndex = CommandStatistics.UNKNOWN_INDEX;
@@ -135,6 +136,11 @@ final class Exchange implements RequestRouter.Exchange {
     return isOrdered;
   }
 
+  /** Returns whether the command is a write, or was refused before that was known. */
+  boolean mayBeWrite() {
+    return request != null ? request.isWrite() : isRefusal;
+  }
+
   boolean hasRequest() {
     return request != null;
   }
@@ -184,6 +190,15 @@ final class Exchange implements RequestRouter.Exchange {
   Exchange setCommandIndex(int index) {
     commandIndex = index;
     return this;
+  }
+
+  /** Records whether the command came after {@code WATCH} or {@code MULTI}. */
+  void setInTransaction(boolean isAfterWatchOrMulti) {
+    isInTransaction = isAfterWatchOrMulti;
+  }
+
+  boolean isInTransaction() {
+    return isInTransaction;
   }
 
   int getCommandIndex() {

@@ -2,6 +2,7 @@ package io.rejoindb.server.frontend;
 
 import io.netty.channel.Channel;
 import io.rejoindb.records.serving.RequestSequence;
+import io.rejoindb.resp.Reply;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A redirection is sent at once, and the same checks find the end of its pipeline. A refusal
  * starts only if this process would execute a write before that end. The writes to moved slots are
  * a pipeline of their own, because a shared connection goes on with its other slots for ever.
+ *
+ * <p>No pause proves that the client has read the error. So a later write that would pass it is not
+ * executed either, and ends the connection; see {@link #findWriteRefusal}.
  */
 final class PipelineRefusal {
   /**
@@ -38,6 +42,8 @@ final class PipelineRefusal {
   private final RequestReader reader;
   private final Runnable onChange;
   private boolean isActive;
+  private boolean endsConnection;
+  private @Nullable Exchange unansweredWrite;
   private @Nullable ScheduledFuture<?> scheduledCheck;
   private int silentCheckCount;
   private int boundaryCheckCount;
@@ -62,8 +68,36 @@ final class PipelineRefusal {
     silentCheckCount = 0;
   }
 
+  /**
+   * Returns the error for a write that would pass the refusal of an earlier pipeline, or null.
+   *
+   * <p>Where it can, the connection closes instead of sending that error, and libraries send the
+   * write again on a new one. That is unsafe within a transaction, whose start they do not repeat,
+   * and beside writes to other slots, which were executed and which they may repeat.
+   */
+  @Nullable Reply findWriteRefusal(Exchange write, int slot) {
+    Reply error = sequence.findUnreadRefusal(slot);
+    endsConnection |= error != null;
+    if (error != null
+        && unansweredWrite == null
+        && sequence.refusesAllWrites()
+        && !write.isInTransaction()) {
+      unansweredWrite = write;
+      client.isQuitting = true;
+    }
+    return error;
+  }
+
+  /** Returns the write before whose reply the connection must close, or null. */
+  @Nullable Exchange findUnansweredWrite() {
+    return unansweredWrite;
+  }
+
   /** Returns whether the reply of {@code head}, the connection's oldest exchange, must wait. */
   boolean withholdReply(Exchange head) {
+    if (head.equals(unansweredWrite)) {
+      return true;
+    }
     if (!sequence.isInOpenRefusal(head.getSequenceNumber())) {
       return false;
     }
@@ -115,7 +149,7 @@ final class PipelineRefusal {
     boolean haveMovedSlotsPaused =
         isAtBoundary && movedSlotsSilentCheckCount >= MOVED_SLOTS_PAUSE_CHECK_COUNT;
     if (isActive && (hasPaused || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
-      client.isQuitting |= !hasPaused;
+      client.isQuitting |= !hasPaused || (endsConnection && !client.transaction.isActive());
       isActive = false;
       sequence.endRefusal();
     } else if (!isActive && (hasPaused || haveMovedSlotsPaused)) {

@@ -101,7 +101,9 @@ final class RequestReader {
         if (arguments == null || !tryReserve(sizeBytes)) {
           return null;
         }
+        boolean isInTransaction = client.transaction.isRequested();
         exchange = interpreter.interpretCommand(arguments);
+        exchange.setInTransaction(isInTransaction);
       }
     } catch (RequestTooLargeException e) {
       exchange = interpreter.refuseCommand(Reply.error("ERR " + e.getMessage()));

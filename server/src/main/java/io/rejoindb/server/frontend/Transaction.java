@@ -54,6 +54,16 @@ final class Transaction {
     return queue != null;
   }
 
+  /** Returns whether the client has sent {@code WATCH} or {@code MULTI} for it. */
+  boolean isRequested() {
+    return isOpen() || watchSet != null;
+  }
+
+  /** Returns whether it is open, or this process has executed a {@code WATCH} for it. */
+  boolean isActive() {
+    return isOpen() || (watchSet != null && watchSet.isStarted());
+  }
+
   /**
    * Takes from {@code commandReservation} what the last command has added to the queue or the
    * watched keys, or gives it what that command has removed, as {@code EXEC} does.

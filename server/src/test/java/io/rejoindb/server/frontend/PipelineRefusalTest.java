@@ -1,12 +1,14 @@
 package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.port.ProposalCallback;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
@@ -20,7 +22,7 @@ class PipelineRefusalTest extends FrontendTestBase {
   private static final String OVERSIZED_SET = "SET {b}large " + "x".repeat((8 << 20) + 1);
 
   @Test
-  void refusesTheWritesBehindAnOversizedOneButNotTheRetry() throws IOException {
+  void refusesTheWritesBehindAnOversizedOne() throws IOException {
     startLeader();
 
     var replies =
@@ -29,7 +31,7 @@ class PipelineRefusalTest extends FrontendTestBase {
 
     assertThat(listCodes(replies))
         .containsExactly("OK", "-ERR", "-NOTAPPLIED", "OK", "QUEUED", "-NOTAPPLIED", "1", "nil");
-    assertThat(client.call("SET b 2")).isEqualTo("OK");
+    assertWriteNeedsNewConnection();
   }
 
   @Test
@@ -55,7 +57,8 @@ class PipelineRefusalTest extends FrontendTestBase {
     client.sendRaw(" 1\r\n");
 
     assertThat(client.receive()).startsWith("-NOTAPPLIED");
-    assertThat(client.callAll("GET {b}done", "SET b 1")).containsExactly("nil", "OK");
+    assertThat(client.call("GET {b}done")).isEqualTo("nil");
+    assertWriteNeedsNewConnection();
   }
 
   @Test
@@ -74,14 +77,15 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  void newLeaderRedirectsTheRestOfARedirectedPipelineButNotTheRetry() throws IOException {
+  void newLeaderRedirectsTheRestOfARedirectedPipeline() throws IOException {
     redirectWriteAndBecomeLeader();
 
     client.sendRaw(" 1\r\nGET b\r\nSET c 1\r\n");
 
     assertThat(client.receive(3))
         .containsExactly("-MOVED 3300 127.0.0.1:7003", "nil", "-MOVED 7365 127.0.0.1:7003");
-    assertThat(client.callAll("DBSIZE", "SET b 1")).containsExactly("0", "OK");
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+    assertWriteNeedsNewConnection();
   }
 
   @Test
@@ -125,7 +129,7 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  void busyConnectionWritesToASlotThatArrivesLongAfterItsRedirection() throws Exception {
+  void redirectionCoversASlotThatArrivesMuchLater() throws Exception {
     startLeader();
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
     for (int count = 0; count < 250; count++) {
@@ -135,7 +139,21 @@ class PipelineRefusalTest extends FrontendTestBase {
 
     acquireAllSlots();
 
-    assertThat(client.call("SET a 2")).isEqualTo("OK");
+    assertThat(client.call("SET a 2")).startsWith("-MOVED");
+    assertThat(reconnectAfterClose().callAll("GET a", "SET a 1")).containsExactly("nil", "OK");
+  }
+
+  @Test
+  void refusalClosesAConnectionOnlyAfterItsTransaction() throws IOException {
+    startLeader();
+    client.call("WATCH b");
+    assertThat(client.call(OVERSIZED_SET)).startsWith("-ERR");
+
+    assertThat(client.call("SET c 1")).startsWith("-NOTAPPLIED");
+    assertThat(client.callAll("GET b", "MULTI", "SET b 1")).containsExactly("nil", "OK", "QUEUED");
+    assertThat(client.call("EXEC")).startsWith("-NOTAPPLIED");
+
+    assertThat(reconnectAfterClose().call("DBSIZE")).isEqualTo("0");
   }
 
   @Test
@@ -193,6 +211,18 @@ class PipelineRefusalTest extends FrontendTestBase {
     assumeNoPauseSince(startNanos);
     server.setLeader("orders-0-0");
     server.replica.startServing();
+  }
+
+  /** The server cannot tell this write from one that was sent before the refusal was read. */
+  private void assertWriteNeedsNewConnection() throws IOException {
+    client.send("PING", "INCR {b}retry", "PING");
+    assertThat(client.receive()).isEqualTo("PONG");
+    assertThat(reconnectAfterClose().call("INCR {b}retry")).isEqualTo("1");
+  }
+
+  private RespSocket reconnectAfterClose() throws IOException {
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+    return server.connect();
   }
 
   private void acquireAllSlots() {

@@ -53,9 +53,10 @@ class TransactionTest extends FrontendTestBase {
     client.call("WATCH b");
     server.replica.stopServing(ProposalCallback::onNotApplied);
     server.setLeader("orders-0-1");
+    String redirection = client.call("SET c 1");
     // The unfinished command keeps the pipeline open.
-    client.sendRaw("SET c 1\r\nMUL");
-    assertThat(client.receive()).startsWith("-MOVED");
+    client.sendRaw("MUL");
+    assertThat(redirection).startsWith("-MOVED");
     server.setLeader("orders-0-0");
     server.replica.startServing();
 

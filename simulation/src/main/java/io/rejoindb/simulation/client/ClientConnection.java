@@ -36,9 +36,6 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
 
   private static final long MAX_READ_PAUSE = 800 * MILLISECOND;
 
-  /** A server ends a refusal after 50 checks, each 10 ms apart unless its clock jumps. */
-  private static final long MAX_REFUSAL_MILLIS = 450;
-
   private final Environment environment;
   private final SeededRandom random;
   private final HistoryChecker checker;
@@ -157,7 +154,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS)) {
+                if (!history.isBlockedByRefusal()) {
                   host.checkClosedConnection();
                 }
                 close();

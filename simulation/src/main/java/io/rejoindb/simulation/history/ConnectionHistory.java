@@ -5,7 +5,6 @@ import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The operations of one connection, in the order of sending. */
 public final class ConnectionHistory {
@@ -24,8 +23,8 @@ public final class ConnectionHistory {
   private final List<Operation> watches = new ArrayList<>();
   private int repliedCount;
 
-  /** The first write without a result since the last one that was executed with one. */
-  private @Nullable Operation firstRefusedWrite;
+  private boolean hasRefusedWrite;
+  private boolean wasLastWriteExecuted;
 
   public ConnectionHistory(String name, EventLoop loop, boolean hasIndependentWrites) {
     this.name = name;
@@ -38,12 +37,15 @@ public final class ConnectionHistory {
     return operations.subList(repliedCount, operations.size());
   }
 
-  /** Returns whether dependent writes have been refused for at least {@code durationMillis}. */
-  public boolean isRefusedFor(long durationMillis) {
+  /**
+   * Returns whether the server may close the connection because of a refusal: a dependent write was
+   * refused, and the last write was not executed or has no reply.
+   */
+  public boolean isBlockedByRefusal() {
     return !hasIndependentWrites
-        && firstRefusedWrite != null
-        && ProcessClocks.getCorrectMillis(loop) - firstRefusedWrite.pipeline.sendTimeMillis
-            >= durationMillis;
+        && hasRefusedWrite
+        && (!wasLastWriteExecuted
+            || listPendingOperations().stream().anyMatch(pending -> pending.content.isWrite()));
   }
 
   List<Operation> addPipeline(List<Operation.Content> contents) {
@@ -73,10 +75,11 @@ public final class ConnectionHistory {
   Operation addReply(Reply reply) {
     Operation operation = operations.get(repliedCount++);
     operation.reply = reply;
-    if (operation.content.isWrite() && !operation.hasResult()) {
-      firstRefusedWrite = firstRefusedWrite == null ? operation : firstRefusedWrite;
-    } else if (operation.content.isWrite() && !operation.executions.isEmpty()) {
-      firstRefusedWrite = null;
+    if (operation.content.isWrite()) {
+      wasLastWriteExecuted = operation.hasResult() && !operation.executions.isEmpty();
+      // A watched transaction gets nil in place of a redirection.
+      hasRefusedWrite |=
+          !operation.hasResult() || (!operation.watches.isEmpty() && !wasLastWriteExecuted);
     }
     return operation;
   }

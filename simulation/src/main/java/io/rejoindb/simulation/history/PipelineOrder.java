@@ -30,7 +30,6 @@ final class PipelineOrder {
   private static void checkNoHole(CommittedPath path, Operation earlier, Operation committed) {
     if (earlier.content.isWrite()
         && !earlier.connection.hasIndependentWrites
-        && earlier.pipeline.equals(committed.pipeline)
         && !isInOtherGroup(path, earlier, committed)
         && earlier.executions.stream()
             .noneMatch(step -> path.containsStep(step) || !path.isOwnStep(step))) {

@@ -8,11 +8,16 @@ enum RequestMutation {
       "context.port().confirmRead(context.session(), this);",
       "onConfirmed(context.store().getAppliedIndex());"),
   REJECTED_READ_IS_FORGOTTEN("EveryRequestIsAnswered", "serving.ReadBarrier", "finish(false);", ""),
-  EVERY_REFUSAL_CLOSES_THE_CONNECTION(
+  EVERY_WRITE_CLOSES_THE_CONNECTION(
       "EveryRequestIsAnswered",
+      "serving.RequestSequence",
+      "hasEndedRefusal ? EARLIER_WRITE_ERROR : null",
+      "EARLIER_WRITE_ERROR"),
+  WRITE_PASSES_AN_UNREAD_REFUSAL(
+      "PipelinesHaveNoHoles",
       "server.frontend.PipelineRefusal",
-      "client.isQuitting |= !hasPaused;",
-      "client.isQuitting = true;"),
+      "sequence.findUnreadRefusal(slot)",
+      "null"),
   EXECUTOR_STARTS_BEFORE_APPLY(
       "EntriesExtendTheCommittedState",
       "serving.WriteExecutor",

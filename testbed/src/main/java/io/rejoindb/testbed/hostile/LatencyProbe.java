@@ -69,6 +69,8 @@ public final class LatencyProbe implements AutoCloseable {
   private void sendRequests() {
     RandomGenerator random = new SplittableRandom(0);
     try {
+      // The probe waits for each reply, and goes on writing after a refusal.
+      connection.runStep(Step.expectLine("+OK", "CLIENT", "CAPA", "independent-writes"));
       while (!isClosed) {
         random.nextBytes(value);
         if (measureStep(Step.expectLine("+OK", "SET", key, value))) {
