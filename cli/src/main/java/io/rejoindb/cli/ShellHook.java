@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -44,9 +45,14 @@ record ShellHook(String command, Predicate<Address> isTarget, Duration timeout)
 
   private void waitForSuccess(Process process) throws InterruptedException {
     if (!process.waitFor(timeout)) {
-      process.destroy();
+      // A child that ran on could stop its member later, without a check that this is safe.
+      List<ProcessHandle> descendants = process.descendants().toList();
+      process.destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
       throw new AdminException(
-          "the hook did not exit within " + Quantities.formatDuration(timeout));
+          "the hook did not exit within "
+              + Quantities.formatDuration(timeout)
+              + ", and was killed; what it started on another machine may still run");
     }
     if (process.exitValue() != 0) {
       throw new AdminException("the hook exited with " + process.exitValue());

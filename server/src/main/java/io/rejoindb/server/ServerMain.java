@@ -7,6 +7,7 @@ import io.rejoindb.server.lifecycle.ServerProcess;
 import io.rejoindb.server.transport.Credentials;
 import io.rejoindb.server.transport.UncachedDns;
 import io.rejoindb.storage.disk.LocalDisk;
+import java.io.PrintStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -24,13 +25,17 @@ public final class ServerMain {
    */
   public static int run(ServerOptions options) {
     prepareJvm(options.kind());
-    ServerProcess process = new ServerProcess(options, System.err::println);
+    PrintStream standardError = System.err;
+    ServerProcess process = new ServerProcess(options, standardError::println);
+    // SLF4J writes to System.err on the calling thread, which a full pipe would block.
+    System.setErr(process.createLogStream());
     CompletableFuture<ExitCode> exitCode = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> process.reportFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process, exitCode), "stop"));
     try {
       exitCode.complete(process.run());
     } catch (InterruptedException | RuntimeException | Error failure) {
+      System.setErr(standardError);
       LoggerFactory.getLogger(ServerMain.class).error("The main thread failed", failure);
       exitCode.complete(ExitCode.INTERNAL_ERROR);
     }

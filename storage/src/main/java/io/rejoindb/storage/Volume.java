@@ -338,6 +338,15 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** Atomically replaces the log and the store by the image that was staged last. */
   public void installImage() throws IOException {
+    installImage(() -> false);
+  }
+
+  /**
+   * Installs the image, and repeats its opening while the disk is full.
+   *
+   * @param waitForSpace pauses, and returns whether to try again
+   */
+  public void installImage(BooleanSupplier waitForSpace) throws IOException {
     LogSummary expected = stagedSummary;
     checkInvariant(
         expected != null, "an image is staged before it is installed", root.getStagingDirectory());
@@ -346,11 +355,7 @@ public final class Volume implements ImageProvider, Closeable {
       root.switchToStagedData();
       stagedSummary = null;
       close();
-      try {
-        data = new ReplicaDataFormat().open(root.getIdentity().getDataDirectory());
-      } catch (DiskFullException full) {
-        throw new IOException("cannot open the installed image", full); // Not repeatable.
-      }
+      data = openInstalledData(waitForSpace);
       closed = false;
       // Damage to the last batch looks like a torn tail, but the core counts on every entry.
       if (!data.summary().equals(expected)) {
@@ -399,6 +404,20 @@ public final class Volume implements ImageProvider, Closeable {
             .scanEntries(appliedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
       }
       return byteCount.sum();
+    }
+  }
+
+  /** The identity has switched and the old data is closed, so the caller cannot repeat this. */
+  private OpenData openInstalledData(BooleanSupplier waitForSpace) throws IOException {
+    while (true) {
+      try {
+        return new ReplicaDataFormat().open(root.getIdentity().getDataDirectory());
+      } catch (DiskFullException full) {
+        root.deleteReplacedData();
+        if (!waitForSpace.getAsBoolean()) {
+          throw new IOException("cannot open the installed image", full);
+        }
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.identity.IdentityFiles;
+import io.rejoindb.storage.identity.VolumeRefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +103,17 @@ class DamagedVolumeTest {
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
   }
 
+  @Test
+  void anUnreadableIdentityCopyCountsAsDamagedUnlessBothAre() throws IOException {
+    makeUnreadable("identity-a");
+    assertThat(IdentityFiles.read(subject.disk).getDamagedNames()).containsExactly("identity-a");
+
+    makeUnreadable("identity-b");
+    assertThatThrownBy(() -> IdentityFiles.read(subject.disk))
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(VolumeRefusedException.class);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"deleted", "emptied", "zeroed"})
   void aLostNewestSegmentIsCorruption(String damage) throws IOException {
@@ -140,6 +152,11 @@ class DamagedVolumeTest {
       subject.volume.appendEntries(List.of(entry));
     }
     subject.volume.close();
+  }
+
+  private void makeUnreadable(String name) throws IOException {
+    Files.delete(directory.resolve(name));
+    Files.createSymbolicLink(directory.resolve(name), directory.resolve(name));
   }
 
   private List<Path> listSegments() throws IOException {

@@ -132,6 +132,20 @@ class ImageTest {
   }
 
   @Test
+  void anInstallationWaitsForSpaceAfterDeletingTheReplacedData() throws IOException {
+    StagedImage staged = stageImage(source.volume.exportImage(true));
+    target.stores.isDiskFull = true;
+
+    target.volume.installImage(() -> {
+      assertThat(target.directory.resolve("data-1")).doesNotExist();
+      target.stores.isDiskFull = false;
+      return true;
+    });
+
+    assertThat(target.volume.getLogSummary()).isEqualTo(staged.log());
+  }
+
+  @Test
   void aStagedImageIsNotInstalledByARestart() throws IOException {
     stageImage(source.volume.exportImage(true));
     target.reopen();

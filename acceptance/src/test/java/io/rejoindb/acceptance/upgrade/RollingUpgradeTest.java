@@ -22,14 +22,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Replaces an earlier build by this one, back and again, one process at a time, and finalizes the
- * upgrade, all under checked load. {@code REJOINDB_EARLIER_LAUNCHER} names the earlier build's
- * {@code rejoindb} script; CI sets it. Without it, a second installation of this build stands in,
- * which tests the procedure only.
+ * upgrade, all under checked load. {@code REJOINDB_EARLIER_LAUNCHER} names the {@code rejoindb}
+ * script of release 0.1.0, and {@code REJOINDB_PREVIOUS_LAUNCHER} that of the latest release; CI
+ * sets them. Without one, a second installation of this build stands in, which tests the procedure
+ * only.
  */
 class RollingUpgradeTest {
   static final String LAUNCHER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
@@ -41,9 +43,10 @@ class RollingUpgradeTest {
   private BackgroundLoad load;
   private Path launcherLink;
 
-  @Test
-  void upgradeAndDowngradeKeepEveryVolumeAndFailNoRequest() throws Exception {
-    Path earlierLauncher = findEarlierLauncher().toRealPath();
+  @ParameterizedTest
+  @ValueSource(strings = {LAUNCHER_VARIABLE, "REJOINDB_PREVIOUS_LAUNCHER"})
+  void upgradeAndDowngradeKeepEveryVolumeAndFailNoRequest(String variable) throws Exception {
+    Path earlierLauncher = findEarlierLauncher(variable).toRealPath();
     launcherLink =
         Files.createSymbolicLink(clusters.createDirectory().resolve("rejoindb"), earlierLauncher);
     cluster =
@@ -74,7 +77,7 @@ class RollingUpgradeTest {
     replaceEveryProcess(Cli.getLauncher().script());
     Cli.assertSucceeds("finalize-upgrade", "--config", cluster.getConfig().getFile());
     assertThat(readFormat()).isEqualTo(GroupFormat.LATEST);
-    if (System.getenv(LAUNCHER_VARIABLE) != null) {
+    if (variable.equals(LAUNCHER_VARIABLE) && System.getenv(variable) != null) {
       assertThat(earlierFormat).as("format after a large value").isEqualTo(GroupFormat.INITIAL);
       assertRefusesUnchangedVolume(earlierLauncher);
     }
@@ -139,8 +142,8 @@ class RollingUpgradeTest {
     }
   }
 
-  private Path findEarlierLauncher() throws IOException {
-    String configuredPath = System.getenv(LAUNCHER_VARIABLE);
+  private Path findEarlierLauncher(String variable) throws IOException {
+    String configuredPath = System.getenv(variable);
     if (configuredPath != null) {
       return Path.of(configuredPath);
     }

@@ -59,8 +59,8 @@ public final class ClusterInitializer {
   }
 
   /**
-   * Waits for the replicas, creates every group, spends the bootstrap file, and waits until every
-   * group serves in the latest format.
+   * Waits for the replicas, creates every group, waits until each serves in the latest format, and
+   * spends the bootstrap file.
    *
    * @throws AdminException if it is refused, or at the timeout
    */
@@ -77,13 +77,19 @@ public final class ClusterInitializer {
     }
     try (BootstrapFile file = BootstrapFile.open(client.getConfig(), batch)) {
       new ClusterInitializer(client, file).createGroups(groups, poller);
+      if (batch.firstId() == 0) {
+        // A spent file refuses a second init, whereas add-groups repeats this step by itself.
+        GroupUpdater.initializeGroups(client, groups, poller);
+      }
       file.markSpent();
     } catch (IOException e) {
       throw new AdminException(
           "init must be able to update " + client.getConfig().getBootstrapFile(batch) + ": " + e,
           e);
     }
-    GroupUpdater.initializeGroups(client, groups, poller);
+    if (batch.firstId() > 0) {
+      GroupUpdater.initializeGroups(client, groups, poller);
+    }
     return client.waitUntil(groups, GroupStatus::available, poller);
   }
 

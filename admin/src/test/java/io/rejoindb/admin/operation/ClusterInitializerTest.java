@@ -9,10 +9,12 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
@@ -55,6 +57,25 @@ class ClusterInitializerTest {
 
     assertThat(initialize().isAvailable()).isTrue();
     assertThat(cluster.sentActions).hasSize(20);
+  }
+
+  @Test
+  void completesARunThatWasInterruptedBeforeTheFormatEntry() {
+    ProcessConfiguration initial =
+        new ProcessConfiguration(
+            GroupFormat.LATEST,
+            cluster.config.getLayout().getDimensions(),
+            600_000,
+            GroupFormat.INITIAL,
+            null);
+    cluster.config.getLayout().getGroups().stream()
+        .flatMap(group -> cluster.getProcesses(group).stream())
+        .forEach(process -> process.configuration = initial);
+    cluster.acceptsAction = sent -> !(sent.action() instanceof AdminAction.UpdateGroup);
+    assertThatThrownBy(this::initialize).hasMessageContaining("timed out");
+    cluster.acceptsAction = _ -> true;
+
+    assertThat(initialize().groups()).allMatch(group -> GroupFormat.LATEST.equals(group.format()));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rejoindb.server.gossip;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
@@ -86,10 +87,12 @@ public final class Gossip implements OutsideWatermarks {
    * that the layout lacks. Before its settings are replicated, group 0 has no other evidence of a
    * reduced group count, because its slot range only grows.
    */
-  public static void validateGroupCount(Disk disk, ClusterDimensions dimensions) {
+  public static void validateGroupCount(Disk disk, ClusterLayout layout) {
+    ClusterDimensions dimensions = layout.getDimensions();
     for (GroupWatermark stored :
         new WatermarkFile(disk, dimensions.groupCount()).readInitialGroups()) {
-      if (stored.group().value() >= dimensions.groupCount()) {
+      // Release 0.1.0 saves the watermarks of added groups in this file too.
+      if (stored.group().value() >= layout.getGroupIdLimit()) {
         throw dimensions.createMismatch("the volume has a watermark of group " + stored.group());
       }
     }

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.server.node.NodeHandle;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 
 /** The probes that depend on the group. They need no password, and reveal only counts. */
@@ -29,11 +30,13 @@ final class Probes {
   /** Passes if this process is a proven voter of all its groups. */
   HttpResult checkReady() {
     ProcessStatus status = inspector.getStatus();
+    List<GroupId> groups = listCurrentGroups();
     long provenCount =
         status.cores().stream()
+            .filter(core -> groups.contains(core.group()))
             .filter(core -> core.status().report().has(Report.Flag.PROVEN))
             .count();
-    int groupCount = node.getGroups().size();
+    int groupCount = groups.size();
     return HttpResult.ofProbe(
         status.state() == ProcessStatus.State.RUNNING && provenCount == groupCount,
         status.state() + ", proven in " + provenCount + " of " + groupCount + " groups");
@@ -42,7 +45,7 @@ final class Probes {
   /** Passes if the leader of each of this process's groups says that it can do without it. */
   HttpResult checkSafeToStop() {
     HttpTransport transport = new HttpTransport(node.getConfig());
-    for (GroupId group : node.getGroups()) {
+    for (GroupId group : listCurrentGroups()) {
       StopSafety safety = askLeader(transport, group);
       if (!safety.safe()) {
         return HttpResult.ofProbe(false, safety.reason());
@@ -56,6 +59,13 @@ final class Probes {
     StopSafety safety =
         StopSafety.evaluate(group, inspector.callCore(group, Replica::getStatus), Set.of(member));
     return HttpResult.ofProbe(safety.safe(), safety.reason());
+  }
+
+  /** A witness keeps the core of a removed group until it restarts. */
+  private List<GroupId> listCurrentGroups() {
+    return node.getGroups().stream()
+        .filter(group -> !node.getAddressBook().getLayout().isRemoved(group))
+        .toList();
   }
 
   private StopSafety askLeader(HttpTransport transport, GroupId group) {

@@ -171,7 +171,7 @@ final class DataMember implements Member {
             node.getRandom(),
             node.getBlockingExecutor());
     try {
-      Gossip.validateGroupCount(disk, node.getConfig().getLayout().getDimensions());
+      Gossip.validateGroupCount(disk, node.getConfig().getLayout());
     } catch (ConfigException mismatch) {
       try (volume) {
         throw mismatch;

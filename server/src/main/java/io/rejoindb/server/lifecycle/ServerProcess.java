@@ -7,6 +7,7 @@ import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.node.EventLog;
 import io.rejoindb.server.node.LifecycleEvent;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -28,6 +29,11 @@ public final class ServerProcess {
     this.options = options;
     this.output = output;
     this.eventLog = new EventLog(options.name(), output);
+  }
+
+  /** Returns a stream to the same output that never blocks. It drops what follows the exit. */
+  public PrintStream createLogStream() {
+    return eventLog.createLineStream();
   }
 
   /** Runs on the calling thread until the process must exit. */

@@ -1,8 +1,12 @@
 package io.rejoindb.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -55,6 +59,22 @@ public final class EventLog {
     }
     recentEvents.addLast(event);
     writer.execute(() -> output.accept(event.formatLine()));
+  }
+
+  /** Returns a stream whose lines are written like events, so that no writer waits for them. */
+  public PrintStream createLineStream() {
+    var lines =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void flush() {
+            String text = toString(UTF_8);
+            if (text.endsWith("\n")) {
+              reset();
+              writer.execute(() -> output.accept(text.stripTrailing()));
+            }
+          }
+        };
+    return new PrintStream(lines, true, UTF_8);
   }
 
   /** Returns the last events, oldest first. */

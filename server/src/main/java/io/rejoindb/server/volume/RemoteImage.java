@@ -19,6 +19,9 @@ import java.util.concurrent.CompletionException;
 public final class RemoteImage implements ImageSource {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A checkpoint needs only a flush, but its source sends keep-alives even if its disk hangs. */
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(20);
+
   /** Verifying a checkpoint reads all of it. A source that takes longer is given up. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(10);
 
@@ -115,12 +118,18 @@ public final class RemoteImage implements ImageSource {
 
   private static <T> T receive(FrameConnection connection, Class<T> responseType)
       throws ImageUnavailableException {
+    Duration timeout =
+        responseType == ImageMessage.Opened.class ? CHECKPOINT_TIMEOUT : PREPARATION_TIMEOUT;
     long startNanos = System.nanoTime();
     ImageMessage response;
     do {
       response = connection.receive(ImageMessage::read, RESPONSE_TIMEOUT);
     } while (response instanceof ImageMessage.Preparing
-        && System.nanoTime() - startNanos < PREPARATION_TIMEOUT.toNanos());
+        && System.nanoTime() - startNanos < timeout.toNanos());
+    if (response instanceof ImageMessage.Preparing) {
+      throw new ImageUnavailableException(
+          "the source has not prepared the image within " + timeout.toSeconds() + " s");
+    }
     if (response instanceof ImageMessage.Failure(String reason)) {
       throw new ImageUnavailableException("the source failed: " + reason);
     }

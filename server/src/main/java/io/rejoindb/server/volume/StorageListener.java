@@ -4,7 +4,10 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.disk.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 
-/** What the storage tells its host. Every method runs on the core's executor. */
+/**
+ * What the storage tells its host. A failure is reported on any thread, and all else on the core's
+ * executor.
+ */
 public interface StorageListener {
   /** The log has dropped the entries up to {@code base}. The host tells the core. */
   void onLogCompacted(LogPosition base);

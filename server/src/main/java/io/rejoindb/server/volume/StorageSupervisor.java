@@ -104,17 +104,23 @@ final class StorageSupervisor {
     }
   }
 
-  /** Stops the storage, and reports the first failure. */
+  /** Waits one retry interval for an operation that repeats itself; false once it must give up. */
+  boolean waitForSpace() {
+    changeWaitingCount(1);
+    LockSupport.parkNanos(DISK_FULL_RETRY_INTERVAL.toNanos());
+    changeWaitingCount(-1);
+    return !isStopped();
+  }
+
+  /** Stops the storage, and reports the first failure. The core may not have started yet. */
   void fail(Throwable failure) {
     if (stopped.compareAndSet(false, true)) {
       pendingCompletion.cancel(false);
-      coreExecutor.execute(() -> {
-        if (failure instanceof CorruptDataException corruption) {
-          listener.onCorruption(corruption);
-        } else {
-          listener.onFailure(failure);
-        }
-      });
+      if (failure instanceof CorruptDataException corruption) {
+        listener.onCorruption(corruption);
+      } else {
+        listener.onFailure(failure);
+      }
     }
   }
 

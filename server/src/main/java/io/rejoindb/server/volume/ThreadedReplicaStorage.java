@@ -181,7 +181,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     Task install =
         new Task.Action(
             () -> {
-              volume.installImage();
+              volume.installImage(supervisor::waitForSpace);
               installed.complete(null);
             },
             () -> {});

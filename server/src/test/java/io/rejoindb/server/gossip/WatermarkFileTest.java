@@ -1,7 +1,9 @@
 package io.rejoindb.server.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -17,6 +19,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WatermarkFileTest {
   /** A damaged position could be higher than any real one, and would block a recovery. */
+  @Test
+  void acceptsAnAddedGroupAmongTheInitialOnes(@TempDir Path directory) throws IOException {
+    var watermark = new Watermark(GossipCluster.HISTORY_ID, 0, LogPosition.ZERO);
+    ClusterLayout initial = new ClusterLayout("t", 1, 3, 0);
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      new WatermarkFile(disk, 2).write(List.of(new GroupWatermark(new GroupId(1), watermark)));
+
+      Gossip.validateGroupCount(disk, initial.withAddedGroups(1));
+      assertThatThrownBy(() -> Gossip.validateGroupCount(disk, initial))
+          .hasMessageContaining("a watermark of group 1");
+    }
+  }
+
   @Test
   void ignoresFileWithAnyDamagedByte(@TempDir Path directory) throws IOException {
     LogPosition position = new LogPosition(new Term(2), new LogIndex(9));

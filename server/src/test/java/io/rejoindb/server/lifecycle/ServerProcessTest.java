@@ -10,13 +10,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.operation.ClusterInitializer;
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.operation.LossDeclarer;
+import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -207,6 +211,27 @@ class ServerProcessTest {
         .allMatch(LossDeclarer.Outcome::succeeded);
 
     assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+  }
+
+  @Test
+  void aWitnessPassesItsProbesWithoutARemovedGroup() throws Exception {
+    createCluster(2, 3, 1).initialize();
+    ClusterConfig config = cluster.getAdmin().getConfig();
+    GroupId removed = new GroupId(1);
+    config.writeLayout(config.getLayout().withoutGroup(removed));
+    for (MemberName name : config.getLayout().getMembers(removed)) {
+      cluster.getRun(name.value()).stop();
+    }
+    var probe =
+        new HttpTransport.Request(
+            Endpoints.SAFE_TO_STOP_PROBE, null, null, InProcessCluster.TIMEOUT);
+
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() ->
+            new HttpTransport(config)
+                .send(new MemberName("t-witness-0"), cluster.getAddress("t-witness-0"), probe)
+                .isOk());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,28 @@ class EventLogTest {
         .asString()
         .matches("[-0-9]{10}T[:0-9]{8}\\.[0-9]{3}Z event=.*")
         .endsWith(" event=VOLUME_REFUSED group=3 member=t-3-0 file a event=PROVEN");
+  }
+
+  @Test
+  void itsLineStreamNeverWaitsForTheOutput() throws InterruptedException {
+    CompletableFuture<Void> outputUnblocked = new CompletableFuture<>();
+    List<String> lines = new CopyOnWriteArrayList<>();
+    EventLog log =
+        new EventLog(
+            SELF,
+            line -> {
+              outputUnblocked.join();
+              lines.add(line);
+            });
+    PrintStream stream = log.createLineStream();
+
+    stream.print("staged ");
+    stream.println("5 bytes");
+    stream.println("installed");
+    outputUnblocked.complete(null);
+    log.close(Duration.ofSeconds(30));
+
+    assertThat(lines).containsExactly("staged 5 bytes", "installed");
   }
 
   @Test

@@ -21,6 +21,7 @@ final class FaultyDisk implements Disk {
   volatile boolean failingSyncs;
   volatile LongSupplier availableBytes = () -> Long.MAX_VALUE;
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
+  volatile CompletableFuture<Void> checkpointGate = CompletableFuture.completedFuture(null);
   private final LocalDisk disk;
 
   FaultyDisk(LocalDisk disk) {
@@ -43,6 +44,7 @@ final class FaultyDisk implements Disk {
       @Override
       public AppliedState verifyExcept(Disk ignored, String directory, Predicate<String> isExcluded)
           throws IOException {
+        checkpointGate.join();
         return stores.verifyExcept(disk, directory, isExcluded);
       }
 

@@ -4,10 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.rejoindb.consensus.port.FetchResult;
+import io.rejoindb.consensus.port.StagedImage;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RemoteImageTest {
+  @Test
+  void givesUpASourceWhoseCheckpointHangs(@TempDir Path directory) throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source");
+        StorageHarness receiver = new StorageHarness(directory, "receiver");
+        AutoCloseable _ = () -> source.disk.checkpointGate.complete(null)) {
+      source.disk.checkpointGate = new CompletableFuture<>();
+
+      FetchResult result =
+          receiver.await(onFetched -> receiver.storage.fetchImage(source.peer, false, onFetched));
+
+      assertThat(result).isNotInstanceOf(StagedImage.class);
+    }
+  }
+
   @Test
   void closesAConnectionThatDeliversNothing() {
     EmbeddedChannel channel = new EmbeddedChannel();

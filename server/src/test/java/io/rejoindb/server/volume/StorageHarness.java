@@ -141,12 +141,12 @@ final class StorageHarness implements StorageListener, Closeable {
 
   @Override
   public void onCorruption(CorruptDataException corruption) {
-    notifications.add(corruption);
+    events.add(() -> notifications.add(corruption));
   }
 
   @Override
   public void onFailure(Throwable failure) {
-    notifications.add(failure);
+    events.add(() -> notifications.add(failure));
   }
 
   @Override

@@ -49,10 +49,19 @@ public final class IdentityFiles {
     }
     IdentityCopy latest = null;
     int latestCopy = 0;
+    IOException readFailure = null;
     List<String> damagedNames = new ArrayList<>();
     for (int i = 0; i < COPY_NAMES.size(); i++) {
       String name = COPY_NAMES.get(i);
-      IdentityCopy copy = names.contains(name) ? readCopy(disk, name) : null;
+      IdentityCopy copy = null;
+      try {
+        copy = names.contains(name) ? readCopy(disk, name) : null;
+      } catch (VolumeRefusedException refusal) {
+        throw refusal;
+      } catch (IOException failure) {
+        // A file system with checksums reports damage as EIO. A completed save is in both copies.
+        readFailure = failure;
+      }
       if (copy == null) {
         damagedNames.add(name);
       } else if (latest != null && !latest.identity().owner().equals(copy.identity().owner())) {
@@ -68,7 +77,9 @@ public final class IdentityFiles {
       }
     }
     if (latest == null) {
-      throw new VolumeRefusedException(describeMissingIdentity(names), null);
+      throw readFailure != null
+          ? readFailure
+          : new VolumeRefusedException(describeMissingIdentity(names), null);
     }
     return new IdentityFiles(disk, latest, 1 - latestCopy, List.copyOf(damagedNames));
   }
