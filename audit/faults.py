@@ -237,7 +237,7 @@ def hide_last_holder(injector):
 
 
 def lose_member(injector):
-    """A follower misses a cold restart. The witness or `declare-lost` stands in for it."""
+    """A follower misses a cold restart. The trusted witness or `declare-lost` stands in for it."""
     cluster = injector.cluster
     *survivors, lost_name = injector.list_leader_first()
     cluster.stop_members([*survivors, lost_name, *injector.list_witnesses()])

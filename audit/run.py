@@ -55,7 +55,8 @@ def create_cluster(launcher, directory, base_port, witness_count):
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     config_path = directory / "cluster.toml"
     setting = "[security]\nrequire_authentication = true"
-    config_path.write_text(config_path.read_text().replace("[security]", setting))
+    text = config_path.read_text().replace("[security]", setting)
+    config_path.write_text(text.replace("# trust_witness = false", "trust_witness = true"))
     return Cluster(launcher, directory)
 
 

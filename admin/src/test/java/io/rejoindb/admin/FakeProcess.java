@@ -109,6 +109,7 @@ public final class FakeProcess {
         flags,
         null,
         null,
+        false,
         false);
   }
 

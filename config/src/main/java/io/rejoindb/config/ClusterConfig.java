@@ -86,7 +86,8 @@ public final class ClusterConfig {
         get(Settings.WITNESS_DELAY).toNanos(),
         get(Settings.ABSENCE_TIMEOUT).toNanos(),
         get(Settings.WARM_UP_TIME).toNanos(),
-        get(Settings.MAX_FOLLOWER_LAG));
+        get(Settings.MAX_FOLLOWER_LAG),
+        get(Settings.TRUST_WITNESS));
   }
 
   /** Returns the address file, or nothing if addresses come from the template alone. */

@@ -126,7 +126,7 @@ public final class Settings {
       registerTiming(
           "witness_delay",
           Timing.DEFAULT.witnessDelay(),
-          "How long a recovery waits for all data members before it relies on a witness.");
+          "How long a recovery waits for all data members before it relies on a trusted witness.");
   static final Setting<Duration> ABSENCE_TIMEOUT =
       registerTiming(
           "absence_timeout",
@@ -137,6 +137,13 @@ public final class Settings {
           "warm_up_time",
           Timing.DEFAULT.warmUpTime(),
           "How long a standby warms up before balancing moves the leader to it.");
+
+  static final Setting<Boolean> TRUST_WITNESS =
+      register(
+          Setting.ofBoolean(
+              "recovery.trust_witness",
+              Timing.DEFAULT.trustsWitness(),
+              "Let a witness stand in for a silent member in a recovery. A rolled-back witness can then lose writes."));
 
   static final Setting<Long> MAX_FOLLOWER_LAG =
       register(

@@ -21,7 +21,10 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Small, readable values for tests. Member {@code W} is a witness; generation n has id n. */
+/**
+ * Small, readable values for tests. Member {@code W} is a witness; generation n has id n. Every
+ * process trusts the witness.
+ */
 public final class Fixtures {
   public static final History HISTORY = History.createInitial(new HistoryId(new UUID(7, 7)));
   public static final Address ADDRESS = new Address("localhost", 7000);
@@ -82,7 +85,8 @@ public final class Fixtures {
         Set.of(),
         null,
         null,
-        false);
+        false,
+        true);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

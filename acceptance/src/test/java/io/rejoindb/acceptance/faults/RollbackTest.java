@@ -31,10 +31,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RollbackTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  @ParameterizedTest(name = "{0} witnesses, {1} rolled back")
-  @CsvSource({"0, 1", "0, 2", "1, 2"})
-  void refusesUntilTheSlowMemberReturns(int witnessCount, int rolledBackCount) throws Exception {
-    LocalCluster cluster = clusters.start(1, witnessCount);
+  @ParameterizedTest(name = "{0} witnesses, {1} rolled back, trusted: {2}")
+  @CsvSource({"0, 1, false", "0, 2, false", "1, 1, false", "1, 2, true"})
+  void refusesUntilTheSlowMemberReturns(
+      int witnessCount, int rolledBackCount, boolean isWitnessTrusted) throws Exception {
+    LocalCluster cluster =
+        isWitnessTrusted
+            ? clusters.startGroupWithTrustedWitness()
+            : clusters.start(1, witnessCount);
     RejoinClient client = clusters.connect(cluster);
     BackgroundLoad load = clusters.startLoad(cluster);
     List<MemberName> members = listLeaderFirst(cluster);
@@ -54,7 +58,7 @@ class RollbackTest {
 
   @Test
   void witnessLetsRecoveryProceedIfAnIntactMemberHasTheWrite() throws Exception {
-    LocalCluster cluster = clusters.start(1, 1);
+    LocalCluster cluster = clusters.startGroupWithTrustedWitness();
     RejoinClient client = clusters.connect(cluster);
 
     crashAndRollBack(cluster, client, listLeaderFirst(cluster), 1);

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What a witness adds: recovery without a member that never returns. */
+/** What a witness adds: if it is trusted, recovery without a member that never returns. */
 @Execution(ExecutionMode.CONCURRENT)
 class WitnessTest {
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
@@ -55,7 +55,7 @@ class WitnessTest {
     "700, ROLLED_BACK"
   })
   void recoversWithoutAMemberThatIsGone(int killGapMillis, Damage damage) throws Exception {
-    LocalCluster cluster = clusters.start(1, 1);
+    LocalCluster cluster = clusters.startGroupWithTrustedWitness();
     RejoinClient client = clusters.connect(cluster);
     BackgroundLoad load = clusters.startLoad(cluster);
     List<MemberName> members = listLeaderFirst(cluster);

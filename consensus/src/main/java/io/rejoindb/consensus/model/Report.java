@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param standby the successor that a leader has named; never in peer protocol 1
  * @param forcing whether {@code history} is that of a forced recovery which this process runs now;
  *     never before peer protocol 3. It is no flag, since earlier builds reject an unknown one.
+ * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -33,7 +34,8 @@ public record Report(
     Set<Flag> flags,
     @Nullable VolumeOffer offer,
     @Nullable Peer standby,
-    boolean forcing) {
+    boolean forcing,
+    boolean trustsWitness) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

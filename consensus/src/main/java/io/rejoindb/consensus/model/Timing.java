@@ -3,7 +3,8 @@ package io.rejoindb.consensus.model;
 import java.time.Duration;
 
 /**
- * The core's timeouts, in nanoseconds, and its bound on replication lag. None affects safety.
+ * The core's timeouts, in nanoseconds, its bound on replication lag, and its trust in witnesses.
+ * Only that trust affects safety.
  *
  * @param heartbeatInterval how often a leader contacts each follower
  * @param electionTimeout the silence after which a peer counts as unresponsive. The standby
@@ -11,10 +12,12 @@ import java.time.Duration;
  * @param hedgeDelay the least time that a leader waits for the quickest quorum before it asks
  *     another voter. It waits longer if its followers usually take longer.
  * @param storageTimeout how long a write may take before the volume counts as stalled
- * @param witnessDelay how long a recovery waits for all data members before it relies on a witness
+ * @param witnessDelay how long a recovery waits for all data members before it relies on a trusted
+ *     witness
  * @param absenceTimeout how long a silent member keeps its role
  * @param warmUpTime how long a standby needs to warm up
  * @param maxLagByteCount how much committed log a follower may lack before commits slow down
+ * @param trustsWitness whether a witness may stand in for a silent data member in a recovery
  */
 public record Timing(
     long heartbeatInterval,
@@ -24,7 +27,8 @@ public record Timing(
     long witnessDelay,
     long absenceTimeout,
     long warmUpTime,
-    long maxLagByteCount) {
+    long maxLagByteCount,
+    boolean trustsWitness) {
   public static final Timing DEFAULT =
       new Timing(
           Duration.ofMillis(50).toNanos(),
@@ -34,7 +38,8 @@ public record Timing(
           Duration.ofSeconds(3).toNanos(),
           Duration.ofMinutes(5).toNanos(),
           Duration.ofSeconds(10).toNanos(),
-          64L << 20);
+          64L << 20,
+          false);
 
   /** A machine is saturated if a core waits for a CPU this many times as long as it runs. */
   public static final double SATURATED_CPU_WAIT_RATIO = 2;
@@ -55,7 +60,8 @@ public record Timing(
         witnessDelay,
         timeout,
         warmUpTime,
-        maxLagByteCount);
+        maxLagByteCount,
+        trustsWitness);
   }
 
   public Timing withMaxLag(long byteCount) {
@@ -67,6 +73,20 @@ public record Timing(
         witnessDelay,
         absenceTimeout,
         warmUpTime,
-        byteCount);
+        byteCount,
+        trustsWitness);
+  }
+
+  public Timing withWitnessTrust(boolean trusted) {
+    return new Timing(
+        heartbeatInterval,
+        electionTimeout,
+        hedgeDelay,
+        storageTimeout,
+        witnessDelay,
+        absenceTimeout,
+        warmUpTime,
+        maxLagByteCount,
+        trusted);
   }
 }

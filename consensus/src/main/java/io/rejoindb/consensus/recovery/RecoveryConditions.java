@@ -91,7 +91,10 @@ final class RecoveryConditions {
         .orElse(null);
   }
 
-  /** Rule 7: one matching witness voter for each missing member, and a quorum of members heard. */
+  /**
+   * Rule 7: one matching witness voter for each missing member, and a quorum of members heard.
+   * Nothing shows that a witness was not rolled back, so every reporter must be set to trust it.
+   */
   private static boolean canWitnessesStandIn(Evidence evidence, int missingCount) {
     Membership membership = evidence.getMembership();
     int witnessCount =
@@ -107,7 +110,8 @@ final class RecoveryConditions {
         membership.countSeats(seat ->
             seat.isPlaceholder() && !evidence.isHeard(seat) && !evidence.isDeclaredLost(seat))
             > 0;
-    return witnessCount >= missingCount
+    return evidence.getValid().stream().allMatch(other -> other.report().trustsWitness())
+        && witnessCount >= missingCount
         && heardCount >= Quorum.getSize(membership)
         && !hasUnheardPlaceholder;
   }

@@ -110,7 +110,8 @@ public final class Announcer {
         flags,
         offer,
         state.isLeader() ? leaderContact.findStandby() : null,
-        state.isForcing());
+        state.isForcing(),
+        timing.trustsWitness());
   }
 
   /**

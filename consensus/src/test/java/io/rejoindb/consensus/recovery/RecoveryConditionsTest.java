@@ -98,6 +98,23 @@ class RecoveryConditionsTest {
         .containsExactly(new MemberName("C"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"E, ABDW", "W, ABDE"})
+  void witnessDoesNotStandInIfOneReporterDoesNotTrustIt(String distrusting, String trusting) {
+    PeerTable.PeerReport report =
+        copyReport(
+            distrusting,
+            createIntactReport(distrusting, LAST_POSITION),
+            VolumeUse.OWN,
+            null,
+            false);
+    Evidence evidence =
+        createEvidence(createMembership("ABCDEW", "", ""), trusting, "", List.of(report));
+
+    assertThat(RecoveryConditions.findObstacle(evidence, true).members())
+        .containsExactly(new MemberName("C"));
+  }
+
   @Test
   void witnessWithALaterPositionMakesTheGroupWait() {
     Evidence evidence =
@@ -171,6 +188,15 @@ class RecoveryConditionsTest {
       String name, VolumeUse use, @Nullable VolumeOffer offer) {
     Report volume =
         use == VolumeUse.DONOR ? createIntactReport(name, LAST_POSITION) : createEmptyReport(name);
+    return copyReport(name, volume, use, offer, true);
+  }
+
+  private static PeerTable.PeerReport copyReport(
+      String name,
+      Report volume,
+      VolumeUse use,
+      @Nullable VolumeOffer offer,
+      boolean trustsWitness) {
     return attachPeer(
         name,
         new Report(
@@ -188,7 +214,8 @@ class RecoveryConditionsTest {
             Set.of(),
             offer,
             null,
-            false));
+            false,
+            trustsWitness));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -218,6 +218,7 @@ final class GossipCluster implements AutoCloseable {
               Set.of(),
               null,
               null,
+              false,
               false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(

@@ -34,18 +34,18 @@ final class EpisodeRun {
   private final HealthyGroup healthy;
   private final EventLoop loop;
 
-  private EpisodeRun(long seed, int witnessCount) {
+  private EpisodeRun(long seed, int witnessCount, boolean trustsWitness) {
     healthy =
         HealthyGroup.create(
             seed,
             witnessCount,
-            Timing.DEFAULT.withAbsenceTimeout(ABSENCE_TIMEOUT),
+            Timing.DEFAULT.withAbsenceTimeout(ABSENCE_TIMEOUT).withWitnessTrust(trustsWitness),
             2 * MILLISECOND);
     loop = healthy.group().environment().loop();
   }
 
-  static Loss measureLoss(Episode episode, long seed, int witnessCount) {
-    EpisodeRun run = new EpisodeRun(seed, witnessCount);
+  static Loss measureLoss(Episode episode, long seed, int witnessCount, boolean trustsWitness) {
+    EpisodeRun run = new EpisodeRun(seed, witnessCount, trustsWitness);
     double seconds = 0;
     double raftSeconds = 0;
     for (Episode.Phase phase : episode.phases()) {

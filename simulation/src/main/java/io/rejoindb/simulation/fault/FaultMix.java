@@ -35,7 +35,7 @@ public record FaultMix(
     boolean startsDuringInit) {
   /** How much damage the scheduler may do. */
   public enum DamagePolicy {
-    /** A minority of the data members, with the witnesses counted among them. */
+    /** A minority of the data members, with trusted witnesses counted among them. */
     WITHIN_BOUND,
     /** A minority of the data members, and any witnesses. */
     ANY_WITNESSES,

@@ -31,7 +31,8 @@ public record Checkers(
             heldDeclarations,
             promises,
             dataSeatCount,
-            witnessCount);
+            witnessCount,
+            cluster.getSettings().timing().trustsWitness());
     OnlyProvenReplicasCount provenReplicas = new OnlyProvenReplicasCount(generations);
     cluster.addObserver(generations);
     cluster.addObserver(new AcknowledgedWritesSurvive());

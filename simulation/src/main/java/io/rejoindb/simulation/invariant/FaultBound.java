@@ -49,6 +49,10 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
   private final CommittedLog committedLog;
   private final int dataSeatCount;
   private final List<SeatDamage> seats;
+
+  /** The data seats, and the witnesses' only if they are trusted to stand in for a member. */
+  private final int trustedSeatCount;
+
   private final Map<HistoryId, LogPosition> lastProposed = new HashMap<>();
 
   /**
@@ -67,13 +71,15 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       HeldDeclarations heldDeclarations,
       RecoveryPromises promises,
       int dataSeatCount,
-      int witnessCount) {
+      int witnessCount,
+      boolean trustsWitness) {
     this.trace = trace;
     this.generations = generations;
     this.committedLog = committedLog;
     this.heldDeclarations = heldDeclarations;
     this.promises = promises;
     this.dataSeatCount = dataSeatCount;
+    this.trustedSeatCount = dataSeatCount + (trustsWitness ? witnessCount : 0);
     this.seats = Stream.generate(SeatDamage::new).limit(dataSeatCount + witnessCount).toList();
   }
 
@@ -97,7 +103,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
    */
   public boolean permitsDamage(List<Member> members, boolean countWitnesses) {
     int exposedCount = 0;
-    for (int i = 0; i < (countWitnesses ? seats.size() : dataSeatCount); i++) {
+    for (int i = 0; i < (countWitnesses ? trustedSeatCount : dataSeatCount); i++) {
       int seatIndex = i;
       SeatDamage seat = seats.get(i);
       if (seat.isDamaged()
@@ -196,7 +202,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       }
       case RECOVERY_PREPARE_STARTED -> markDonatedCopies();
       case RECOVERY_MEMBERSHIP_APPENDED -> checkRecovery(core, dataSeatCount);
-      case RECOVERY_USED_WITNESS -> checkRecovery(core, seats.size());
+      case RECOVERY_USED_WITNESS -> checkRecovery(core, trustedSeatCount);
       default -> {}
     }
   }

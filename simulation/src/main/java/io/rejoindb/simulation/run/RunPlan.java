@@ -40,9 +40,12 @@ record RunPlan(Group.Shape shape, HostSettings settings, FaultMix faults, Worklo
             random.nextLong(50 * MILLISECOND, 800 * MILLISECOND),
             random.nextLong(400 * MILLISECOND, 1_500 * MILLISECOND),
             random.nextLong(2_000 * MILLISECOND),
-            random.drawElement(List.of(512L, 4_096L, Timing.DEFAULT.maxLagByteCount())));
+            random.drawElement(List.of(512L, 4_096L, Timing.DEFAULT.maxLagByteCount())),
+            false);
+    // Half of the seeds. A draw of its own would change every seed.
+    boolean trustsWitness = timing.witnessDelay() % 2 == 0;
     return new HostSettings(
-        timing,
+        timing.withWitnessTrust(trustsWitness),
         HostSettings.createStorageOptions(
             random.drawElement(List.of(4_096, 4_096, 16_384, 1 << 20)),
             1 + maxValueBytes / 5_000,

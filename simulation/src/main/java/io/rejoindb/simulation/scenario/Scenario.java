@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * A scripted trace. Each starts from a healthy group led by A, runs under the same checkers as a
- * seed, and must end with all voters back once the missing members start.
+ * seed, and must end with all voters back once the missing members start. Witnesses are trusted
+ * unless stated.
  */
 @SuppressWarnings("ImmutableEnumChecker") // The steps are method references without state.
 public enum Scenario {
@@ -55,10 +56,11 @@ public enum Scenario {
   RECOVER_WITH_VOTER_WITHOUT_HISTORY(3, 0, ForcedRecoveryScenarios::recoverWithVoterWithoutHistory),
   RECOVER_BESIDE_SIBLING_HISTORY(3, 0, ForcedRecoveryScenarios::recoverBesideSiblingHistory),
   REUSE_REFUSED_SIBLING_VOLUME(3, 0, ForcedRecoveryScenarios::reuseRefusedSiblingVolume),
-  ABANDON_FORCED_RECOVERY(5, 1, ForcedRecoveryScenarios::abandonForcedRecovery),
-  ABANDON_UNCOMMITTED_HISTORY(5, 1, ForcedRecoveryScenarios::abandonUncommittedHistory),
+  ABANDON_FORCED_RECOVERY(5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonForcedRecovery),
+  ABANDON_UNCOMMITTED_HISTORY(
+      5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonUncommittedHistory),
   RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY(
-      5, 1, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
+      5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
   ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
   ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
   ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),
@@ -74,6 +76,10 @@ public enum Scenario {
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
+  ROLL_BACK_WITNESS_AND_TWO_HOLDERS(
+      5, 1, Witness.UNTRUSTED, WitnessScenarios::rollBackWitnessAndTwoHolders),
+  DECLARE_MEMBER_LOST_BESIDE_WITNESS(
+      5, 1, Witness.UNTRUSTED, WitnessScenarios::declareMemberLostBesideWitness),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
   LOSE_MEMBER_BESIDE_PLACEHOLDER(5, 1, WitnessScenarios::loseMemberBesidePlaceholder),
   WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER(3, 1, WitnessScenarios::wipeWitnessAndVoterBesideLearner),
@@ -85,31 +91,46 @@ public enum Scenario {
       3, 1, WitnessScenarios::rollBackWitnessBesidePreparingZombie),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
-  /** The production timeouts, except that a silent member becomes absent after two seconds. */
-  private static final Timing TIMING = Timing.DEFAULT.withAbsenceTimeout(2 * SECOND);
+  /** The value of {@code recovery.trust_witness}. */
+  private enum Witness {
+    TRUSTED,
+    UNTRUSTED
+  }
 
-  static final HostSettings SETTINGS =
-      new HostSettings(
-          TIMING,
-          HostSettings.createStorageOptions(4_096),
-          5 * MILLISECOND,
-          MILLISECOND,
-          0,
-          true,
-          0);
+  static final HostSettings SETTINGS = createSettings(Witness.UNTRUSTED);
 
   private final Group.Shape shape;
+  private final Witness witness;
   private final Consumer<Script> steps;
 
   Scenario(int dataMemberCount, int witnessCount, Consumer<Script> steps) {
+    this(dataMemberCount, witnessCount, Witness.TRUSTED, steps);
+  }
+
+  Scenario(int dataMemberCount, int witnessCount, Witness witness, Consumer<Script> steps) {
     this.shape = new Group.Shape(dataMemberCount, witnessCount);
+    this.witness = witness;
     this.steps = steps;
+  }
+
+  /**
+   * Returns the production timeouts, except that a silent member becomes absent after two seconds.
+   */
+  private static HostSettings createSettings(Witness witness) {
+    return new HostSettings(
+        Timing.DEFAULT.withAbsenceTimeout(2 * SECOND).withWitnessTrust(witness == Witness.TRUSTED),
+        HostSettings.createStorageOptions(4_096),
+        5 * MILLISECOND,
+        MILLISECOND,
+        0,
+        true,
+        0);
   }
 
   /** Runs the scenario. {@code seed} varies only delays, latencies and ids. */
   public RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
-    Script script = new Script(Group.create(environment, shape, SETTINGS, scope));
+    Script script = new Script(Group.create(environment, shape, createSettings(witness), scope));
     return RunResult.capture(
         seed,
         environment,

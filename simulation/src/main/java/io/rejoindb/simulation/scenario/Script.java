@@ -265,6 +265,25 @@ public final class Script {
                 .allMatch(obstacle -> obstacle != null && obstacle.kind() == kind));
   }
 
+  /**
+   * Requires that the group refuses and names {@code name}, and serves once that is declared lost.
+   */
+  void requireWaitUntilDeclaredLost(String name) {
+    Member awaited = listMembers(name).getFirst();
+    require(
+        "the recovery waits for " + name,
+        () ->
+            group.cluster().listProcesses().stream()
+                .map(Script::findObstacle)
+                .anyMatch(obstacle ->
+                    obstacle != null
+                        && obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS
+                        && obstacle.members().equals(List.of(awaited.name()))));
+    requireRefusal();
+    group.operator().declareLost(awaited, _ -> true);
+    requireWrite();
+  }
+
   private static @Nullable RecoveryObstacle findObstacle(ReplicaProcess process) {
     CoreHost core = process.getCore();
     return core == null ? null : core.getStatus().obstacle();

@@ -17,6 +17,27 @@ import java.util.Set;
 final class WitnessScenarios {
   private WitnessScenarios() {}
 
+  /**
+   * A write is on A, B, C and the witness. All but A come back rolled back, and A is slow to start.
+   */
+  static void rollBackWitnessAndTwoHolders(Script script) {
+    var backups = script.copyVolumes("BCW");
+    script.partition("DE");
+    script.requireWrite();
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.startOn(backups);
+    script.restart("DE");
+    script.requireRefusal();
+  }
+
+  /** After a power cut C never returns. The group waits for it until it is declared lost. */
+  static void declareMemberLostBesideWitness(Script script) {
+    script.cutPower("ABCDEW");
+    script.restart("ABDEW");
+    script.requireWaitUntilDeclaredLost("C");
+  }
+
   /** After a power cut C never returns, and D comes back empty. */
   static void loseMemberInPowerCut(Script script) {
     script.cutPower("ABCDEW");

@@ -226,6 +226,10 @@ enum Mutation {
           "return evidence.isHeard(seat) ||",
           "return (seat.isWitness() && evidence.listMissingMembers().isEmpty())"
               + " || evidence.isHeard(seat) ||")),
+  /** Rule 7 of release 0.1.0. */
+  WITNESS_IS_ALWAYS_TRUSTED(
+      Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,
+      new Patch("consensus.recovery.RecoveryConditions", "other.report().trustsWitness()", "true")),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
       new Patch("consensus.recovery.RecoveryConditions", "&& witnessAhead.isEmpty()", ""),

@@ -43,6 +43,7 @@ class MutationTest {
   @ParameterizedTest
   @CsvSource({
     "RECOVERY_HEARS_ALL_BUT_ONE, AcknowledgedWritesSurvive",
+    "WITNESS_IS_ALWAYS_TRUSTED, AcknowledgedWritesSurvive",
     "WITNESS_POSITION_IGNORED, AcknowledgedWritesSurvive",
     "RECOVERY_PRECEDES_DONOR_OFFERS, AcknowledgedWritesSurvive",
     "ACKNOWLEDGEMENT_PRECEDES_FSYNC, PromisesAreDurable",
