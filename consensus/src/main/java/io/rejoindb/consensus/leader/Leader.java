@@ -43,6 +43,7 @@ public final class Leader {
   private final ReadRounds reads;
   private final Handover handover;
   private final ClockQuorum clockQuorum;
+  private final StalledQuorum stalledQuorum;
   private QuorumMonitor.State quorumState = QuorumMonitor.State.LIVE;
 
   /** Starts the term, whose first entry is the last one in {@code log}. */
@@ -72,6 +73,7 @@ public final class Leader {
     this.reads = new ReadRounds(timers, followers);
     this.handover = handover;
     this.clockQuorum = clockQuorum;
+    this.stalledQuorum = new StalledQuorum(state, timers, log, followers);
     followers.startTerm();
   }
 
@@ -208,6 +210,11 @@ public final class Leader {
                     && progress.isResponsive()
                     && seat.isMatchedBy(progress.getReport().generations())
                     && progress.getMatchIndex().isAtLeast(firstIndex));
+  }
+
+  /** Returns the stalled voters because of which only a recovery can resume the writes. */
+  List<MemberName> listBlockingVoters() {
+    return stalledQuorum.listBlockingVoters(isMembershipSettled());
   }
 
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */

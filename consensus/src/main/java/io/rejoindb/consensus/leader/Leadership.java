@@ -212,6 +212,11 @@ public final class Leadership {
     if (leader != null && !leader.tick()) {
       state.becomeFollower("no quorum answers");
     }
+    List<MemberName> blockingVoters = leader == null ? List.of() : leader.listBlockingVoters();
+    if (!blockingVoters.isEmpty()) {
+      state.becomeFollower(
+          "no member can be admitted while the volumes of " + blockingVoters + " are stalled");
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides from the current reports whether this process may start a Prepare. */
 public final class Assessor {
   private final ReplicaState state;
+  private final Timers timers;
   private final Timer witnessDelayTimer;
   private final PeerTable peers;
   private final Messenger messenger;
@@ -35,6 +37,7 @@ public final class Assessor {
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+  private @Nullable Timer stalledLogTimer;
 
   public Assessor(
       ReplicaState state,
@@ -46,6 +49,7 @@ public final class Assessor {
       AdmissionState admissionState,
       ImageFetcher imageFetcher) {
     this.state = state;
+    this.timers = timers;
     this.witnessDelayTimer = timers.createTimer();
     this.peers = peers;
     this.messenger = messenger;
@@ -59,6 +63,7 @@ public final class Assessor {
 
   void onLeaderHeard() {
     precedence.reset();
+    stalledLogTimer = null;
   }
 
   /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
@@ -105,7 +110,7 @@ public final class Assessor {
     if (verification != null) {
       return verification;
     }
-    Optional<PeerTable.PeerReport> better = evidence.findBetterLog();
+    Optional<PeerTable.PeerReport> better = evidence.findLaterPosition(MemberKind.DATA);
     if (better.isPresent()) {
       imageFetcher.copyLog(better.get().peer());
       return new RecoveryObstacle(
@@ -129,6 +134,10 @@ public final class Assessor {
     witnessDelayTimer.setDeadline(lastHeardTime + timing.witnessDelay());
     boolean mayUseWitness = !witnessDelayTimer.isRunning();
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
+    RecoveryObstacle stalledLog = findStalledLogObstacle(evidence);
+    if (obstacle == null) {
+      obstacle = stalledLog;
+    }
     for (Watermark watermark : watermarks.values()) {
       if (obstacle == null) {
         obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark);
@@ -143,6 +152,26 @@ public final class Assessor {
               + log.getLastPosition());
     }
     return obstacle;
+  }
+
+  /** Gives a stalled volume with a better log the witness delay to resume. */
+  private @Nullable RecoveryObstacle findStalledLogObstacle(Evidence evidence) {
+    PeerTable.PeerReport stalled = evidence.findBetterLog().orElse(null);
+    if (stalled == null) {
+      stalledLogTimer = null;
+      return null;
+    }
+    if (stalledLogTimer == null) {
+      stalledLogTimer = timers.startTimer(timing.witnessDelay());
+    }
+    return stalledLogTimer.isRunning()
+        ? new RecoveryObstacle(
+            RecoveryObstacle.Kind.IN_PROGRESS,
+            List.of(stalled.name()),
+            "waiting for the stalled volume of "
+                + stalled.name()
+                + ", which has a more up-to-date log")
+        : null;
   }
 
   private static RecoveryObstacle explainNonMatching(Evidence evidence) {

@@ -230,6 +230,17 @@ final class Evidence {
         .max(Comparator.comparing(other -> other.report().lastPosition()));
   }
 
+  /**
+   * Returns a log, or a witness's position, that is more up to date than the coordinator's. A
+   * stalled data volume cannot be copied, and counts as silent: its member stays among the missing.
+   */
+  Optional<PeerTable.PeerReport> findLaterPosition(MemberKind kind) {
+    return findBestLog(other ->
+        other.report().kind() == kind
+            && !(kind == MemberKind.DATA && other.report().has(Report.Flag.STALLED))
+            && other.report().lastPosition().isAfter(own.report().lastPosition()));
+  }
+
   /** Returns a data volume whose log is more up to date than the coordinator's. */
   Optional<PeerTable.PeerReport> findBetterLog() {
     return findBestLog(other ->

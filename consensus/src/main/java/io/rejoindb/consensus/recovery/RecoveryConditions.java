@@ -2,6 +2,7 @@ package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
@@ -26,8 +27,9 @@ final class RecoveryConditions {
     Membership membership = evidence.getMembership();
     List<MemberName> missing = evidence.listMissingMembers();
     Optional<PeerTable.PeerReport> witnessAhead =
-        evidence.findBestLog(other ->
-            other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()));
+        evidence
+            .findLaterPosition(MemberKind.WITNESS)
+            .or(() -> evidence.findLaterPosition(MemberKind.DATA));
     if (!missing.isEmpty()
         && !(mayUseWitness
             && witnessAhead.isEmpty()

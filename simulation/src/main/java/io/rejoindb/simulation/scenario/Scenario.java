@@ -76,6 +76,13 @@ public enum Scenario {
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
+  RESTART_TWO_BESIDE_HUNG_VOTER(5, 1, HungDiskScenarios::restartTwoBesideHungVoter),
+  DECLARE_HUNG_VOTER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungVoterLost),
+  RESTART_ONE_BESIDE_HUNG_WITNESS(
+      3, 1, Witness.UNTRUSTED, HungDiskScenarios::restartOneBesideHungWitness),
+  RESTART_FOLLOWERS_OF_HUNG_LEADER(5, 1, HungDiskScenarios::restartFollowersOfHungLeader),
+  DECLARE_HUNG_LEADER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungLeaderLost),
+  HANG_ALL_FOLLOWERS(5, 1, HungDiskScenarios::hangAllFollowers),
   ROLL_BACK_WITNESS_AND_TWO_HOLDERS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::rollBackWitnessAndTwoHolders),
   DECLARE_MEMBER_LOST_BESIDE_WITNESS(

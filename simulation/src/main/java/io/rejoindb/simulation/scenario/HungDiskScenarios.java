@@ -1,0 +1,72 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.ReplicaProcess;
+
+/** Traces in which a process answers while its disk hangs. It must count as a silent one. */
+final class HungDiskScenarios {
+  private HungDiskScenarios() {}
+
+  /** E's disk hangs, and C and D restart. The trusted witness stands in for E. */
+  static void restartTwoBesideHungVoter(Script script) {
+    restartBesideHungDisk(script, "CD", "E");
+    script.requireWrite();
+    script.setDisksHung("E", false);
+  }
+
+  static void declareHungVoterLost(Script script) {
+    restartBesideHungDisk(script, "CD", "E");
+    script.requireWaitUntilDeclaredLost("E");
+    script.setDisksHung("E", false);
+  }
+
+  /** In a group of three, the witness's disk hangs and C restarts. */
+  static void restartOneBesideHungWitness(Script script) {
+    restartBesideHungDisk(script, "C", "W");
+    script.requireWrite();
+    script.setDisksHung("W", false);
+  }
+
+  /** The leader's disk hangs with an entry that only it has, and all its followers restart. */
+  static void restartFollowersOfHungLeader(Script script) {
+    hangLeaderWithLongestLog(script);
+    script.requireWrite();
+    script.setDisksHung("A", false);
+  }
+
+  static void declareHungLeaderLost(Script script) {
+    hangLeaderWithLongestLog(script);
+    script.requireWaitUntilDeclaredLost("A");
+    script.setDisksHung("A", false);
+  }
+
+  /** No recovery could help while all followers' disks hang, so the leader keeps serving reads. */
+  static void hangAllFollowers(Script script) {
+    script.setDisksHung("BCDEW", true);
+    script.submitWrites();
+    script.check("the leader stays", !script.waitForEvents(ReplicaEvent.Kind.STEPPED_DOWN, 1));
+    ReplicaProcess leader = script.listProcesses("A").getFirst();
+    ClientRequest read = script.submitRead(leader);
+    script.require(
+        "a read is confirmed", () -> read.getOutcome() == ClientRequest.Outcome.READ_CONFIRMED);
+    script.setDisksHung("BCDEW", false);
+  }
+
+  private static void restartBesideHungDisk(Script script, String restarted, String hung) {
+    script.setDisksHung(hung, true);
+    script.requireWrite();
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    script.cutPower(restarted);
+    script.restart(restarted);
+    script.submitWrites();
+  }
+
+  private static void hangLeaderWithLongestLog(Script script) {
+    script.setDisksHung("A", true);
+    script.cutPower("BCDE");
+    script.submitWrites();
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    script.restart("BCDE");
+  }
+}
