@@ -252,7 +252,7 @@ public final class GroupAnalysis {
                   + "Look for the volume first: an empty one counts as a lost disk. Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
-              "Too few running replicas can store its log.",
+              "Too few members run on usable volumes: " + obstacle.detail() + ".",
               adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(

@@ -265,7 +265,7 @@ public final class StatusText {
   /** An awaited member that answers, such as one with a full disk, is not lost. */
   private static List<MemberName> listLossCandidates(GroupStatus group) {
     return group.members().stream()
-        .filter(member -> member.state() == MemberState.UNREACHABLE)
+        .filter(member -> !member.witness() && member.state() == MemberState.UNREACHABLE)
         .filter(member -> member.failure() == null || !member.failure().isRejection())
         .map(MemberStatus::name)
         .filter(group.waitingFor()::contains)

@@ -143,6 +143,9 @@ public final class Assessor {
         obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark);
       }
     }
+    if (obstacle == null) {
+      obstacle = RecoveryConditions.findSilentWitnessObstacle(evidence);
+    }
     if (obstacle == null && !log.hasStore()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.BEHIND_WATERMARK,

@@ -84,7 +84,9 @@ public final class Coordinator {
   /** Returns whether the current reports would suffice for a recovery after the witness delay. */
   public boolean canRecover() {
     Evidence evidence = gatherEvidence();
-    return evidence != null && RecoveryConditions.findObstacle(evidence, true) == null;
+    return evidence != null
+        && RecoveryConditions.findObstacle(evidence, true) == null
+        && RecoveryConditions.findSilentWitnessObstacle(evidence) == null;
   }
 
   public RequestResult forceRecover() {

@@ -76,6 +76,32 @@ final class RecoveryConditions {
     return null;
   }
 
+  /**
+   * Returns the wait for a silent witness, or null. Once a data volume is known to be lost, others
+   * may be stale unnoticed, and only the witness can show that the best log lacks a write.
+   */
+  static @Nullable RecoveryObstacle findSilentWitnessObstacle(Evidence evidence) {
+    List<MemberName> damaged =
+        evidence.listMembers(seat ->
+            !seat.isWitness()
+                && !seat.isAbsent()
+                && (evidence.isDeclaredLost(seat)
+                    || (evidence.hasUsableVolume(seat) && !evidence.hasMatchingVolume(seat))));
+    List<MemberName> silent =
+        evidence.listMembers(seat ->
+            seat.isWitness() && seat.isVoter() && !seat.vacant() && !evidence.isHeard(seat));
+    return damaged.isEmpty() || silent.isEmpty()
+        ? null
+        : new RecoveryObstacle(
+            RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+            silent,
+            "the volumes of "
+                + damaged
+                + " are lost or stale, and only "
+                + silent
+                + " can show whether acknowledged writes are missing");
+  }
+
   /** Returns the wait for a misplaced volume, which may hold the best log, or null. */
   static @Nullable RecoveryObstacle findVerificationObstacle(Evidence evidence) {
     return evidence.listUnverifiedOffers().stream()

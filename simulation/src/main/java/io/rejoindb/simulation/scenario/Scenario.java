@@ -85,6 +85,8 @@ public enum Scenario {
   HANG_ALL_FOLLOWERS(5, 1, HungDiskScenarios::hangAllFollowers),
   ROLL_BACK_WITNESS_AND_TWO_HOLDERS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::rollBackWitnessAndTwoHolders),
+  START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS(
+      5, 1, Witness.UNTRUSTED, WitnessScenarios::startWitnessAfterThreeDamagedHolders),
   DECLARE_MEMBER_LOST_BESIDE_WITNESS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::declareMemberLostBesideWitness),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),

@@ -22,13 +22,37 @@ final class WitnessScenarios {
    */
   static void rollBackWitnessAndTwoHolders(Script script) {
     var backups = script.copyVolumes("BCW");
+    cutPowerAfterWriteWithoutDAndE(script);
+    script.startOn(backups);
+    script.restart("DE");
+    script.requireRefusal();
+  }
+
+  /**
+   * A write is on A, B, C and the witness. B and C come back rolled back, A on an empty volume, and
+   * the witness is slow to start. The group must wait for its veto.
+   */
+  static void startWitnessAfterThreeDamagedHolders(Script script) {
+    var backups = script.copyVolumes("BC");
+    var intactVolume = script.getVolumes("A");
+    cutPowerAfterWriteWithoutDAndE(script);
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startOn(backups);
+    script.startEmpty("A");
+    script.restart("DE");
+    script.requireRefusal();
+    script.restart("W");
+    script.requireRefusal();
+    script.cutPower("A");
+    script.startOn(intactVolume);
+    script.requireWrite();
+  }
+
+  static void cutPowerAfterWriteWithoutDAndE(Script script) {
     script.partition("DE");
     script.requireWrite();
     script.cutPower("ABCDEW");
     script.heal();
-    script.startOn(backups);
-    script.restart("DE");
-    script.requireRefusal();
   }
 
   /** After a power cut C never returns. The group waits for it until it is declared lost. */

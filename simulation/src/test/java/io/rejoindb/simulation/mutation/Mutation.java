@@ -226,6 +226,9 @@ enum Mutation {
           "return evidence.isHeard(seat) ||",
           "return (seat.isWitness() && evidence.listMissingMembers().isEmpty())"
               + " || evidence.isHeard(seat) ||")),
+  RECOVERY_PRECEDES_WITNESS_VETO(
+      Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
+      new Patch("consensus.recovery.RecoveryConditions", "damaged.isEmpty() ||", "true ||")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,
