@@ -153,18 +153,48 @@ final class CompoundFaults {
     }
   }
 
-  /** Wipes a majority, or nobody, and runs {@code force-recover} several times at random. */
+  /**
+   * Wipes a majority, or nobody, and runs {@code force-recover} several times at random. Sometimes
+   * it is run once, and abandoned for the earlier volumes.
+   */
   void wipeMajorityAndForce() {
     List<Member> spared =
         random.drawChance(0.8) ? drawMinority(List.of()) : scheduler.listMembers();
+    Map<Member, SimulatedVolume> detached = new LinkedHashMap<>();
     for (Member member : scheduler.listMembers()) {
       if (!spared.contains(member)) {
+        detached.put(member, scheduler.getProcess(member).getVolume());
         scheduler.getProcess(member).crash(processFaults.drawCrashCause());
         supervisor.start(member, cluster.createVolume());
       }
     }
+    if (random.drawChance(0.3)) {
+      context.scheduleFault(
+          drawPhaseDuration(),
+          () -> {
+            context.getGroup().operator().forceRecover();
+            context.scheduleFault(
+                random.drawLogUniform(MILLISECOND, 500 * MILLISECOND),
+                () -> returnToVolumes(detached));
+          });
+      return;
+    }
     for (int i = 0; i < 3; i++) {
       context.scheduleFault(drawPhaseDuration(), context.getGroup().operator()::forceRecover);
+    }
+  }
+
+  /** Restarts the members that have one of {@code volumes} on it, and most others on their own. */
+  private void returnToVolumes(Map<Member, SimulatedVolume> volumes) {
+    cluster.recordPublishedWatermarks();
+    for (Member member : scheduler.listMembers()) {
+      SimulatedVolume volume = volumes.get(member);
+      if (volume != null) {
+        scheduler.getProcess(member).crash(processFaults.drawCrashCause());
+        supervisor.start(member, volume);
+      } else if (random.drawChance(0.7)) {
+        processFaults.restartAtOnce(member);
+      }
     }
   }
 

@@ -323,6 +323,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void onStopped(StopReason reason, String detail) {
     recordDecision(() -> "core stops, " + reason + ": " + detail);
+    if (reason == StopReason.HISTORY_REPLACED) {
+      cluster.notifyObservers(observer -> observer.onHistoryReplaced(this));
+    }
     process.schedule(0, () -> process.onCoreStopped(this, reason));
   }
 

@@ -27,6 +27,9 @@ public interface Observer {
 
   default void onProcessExited(ReplicaProcess process, ExitCause cause) {}
 
+  /** The core has stopped, to set its data aside for a forced history. */
+  default void onHistoryReplaced(CoreHost core) {}
+
   /** The core is about to be constructed. */
   default void onCoreStarted(CoreHost core) {}
 

@@ -46,6 +46,7 @@ public record Checkers(
     cluster.addObserver(new NoSecondBootstrap());
     if (scope == Scope.ALL) {
       cluster.addObserver(new PromisesAreDurable());
+      cluster.addObserver(new AbandonedHistoriesReplaceNothing(dataSeatCount));
       cluster.addObserver(new CrashesCorruptNothing());
       cluster.addObserver(provenReplicas);
       committedLog.addListener(provenReplicas);

@@ -102,6 +102,19 @@ class MutationTest {
   }
 
   @Test
+  void obedienceToAbandonedHistoryIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(
+            new Patch(
+                "consensus.rejoin.Fencing", "if (isInEffect(peerHistory, report))", "if (true)"),
+            new Patch(
+                "consensus.recovery.ForcedRecovery",
+                "state.setForcedHistory(successor);",
+                "state.setForcedHistory(successor); saveHistory();")),
+        "AbandonedHistoriesReplaceNothing");
+  }
+
+  @Test
   void wrongNotAppliedOutcomeIsDetected() throws Exception {
     assertRandomFaultsBreak(
         List.of(
