@@ -10,6 +10,7 @@ import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timers;
 import java.util.function.BooleanSupplier;
 
 /** Answers vote requests. Data members and witnesses vote alike. */
@@ -48,7 +49,7 @@ public final class Ballot {
       if (isLaterTerm && leaderContact.isStandby(candidate)) {
         leaderContact.confirmSilence();
       }
-      boolean granted = isLaterTerm && supportsElection(candidate, upToDate);
+      boolean granted = isLaterTerm && canSaveVote() && supportsElection(candidate, upToDate);
       messenger.send(candidate, new Message.VoteResponse(true, request.term(), granted));
       return granted;
     }
@@ -82,6 +83,11 @@ public final class Ballot {
         && (state.getIdentity().kind() == MemberKind.WITNESS
             ? upToDate
             : isLeaderDegraded.getAsBoolean());
+  }
+
+  /** A pre-vote from a hung volume would start one term after another that nobody can win. */
+  private boolean canSaveVote() {
+    return !state.isStorageStalled() || state.getWrites().getOldestSubmitTime() == Timers.NEVER;
   }
 
   private boolean isVoteAvailable(Term term, GenerationId candidate) {

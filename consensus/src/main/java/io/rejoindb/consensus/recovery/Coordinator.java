@@ -162,6 +162,13 @@ public final class Coordinator {
             ? forcedRecovery.findObstacle(
                 evidence, assessor.getHighestOtherEpoch(evidence.getHistory().id()))
             : assessor.findObstacle(evidence);
+    if (found == null && state.isStorageStalled()) {
+      found =
+          new RecoveryObstacle(
+              RecoveryObstacle.Kind.YIELDING,
+              List.of(),
+              "the volume of " + state.getName() + " is stalled");
+    }
     if (found == null && isYielding()) {
       retries.staggerRetry();
     }
@@ -172,7 +179,7 @@ public final class Coordinator {
                 RecoveryObstacle.Kind.IN_PROGRESS,
                 List.of(),
                 "this member coordinates the recovery"));
-    if (found != null || state.isLeaving() || state.isStorageStalled()) {
+    if (found != null || state.isLeaving()) {
       probe = null;
     } else if (retries.isRoundDue()) {
       continueProbe(probe != null ? probe : startProbe(), evidence);

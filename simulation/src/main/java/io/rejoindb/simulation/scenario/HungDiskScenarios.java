@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -17,6 +18,9 @@ final class HungDiskScenarios {
 
   static void declareHungVoterLost(Script script) {
     restartBesideHungDisk(script, "CD", "E");
+    script.requireObstacle("AB", RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
+    script.check(
+        "no election starts", !script.waitForEvents(ReplicaEvent.Kind.ELECTION_STARTED, 1));
     script.requireWaitUntilDeclaredLost("E");
     script.setDisksHung("E", false);
   }
@@ -37,6 +41,8 @@ final class HungDiskScenarios {
 
   static void declareHungLeaderLost(Script script) {
     hangLeaderWithLongestLog(script);
+    script.requireObstacle("BCDE", RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
+    script.requireObstacle("A", RecoveryObstacle.Kind.YIELDING);
     script.requireWaitUntilDeclaredLost("A");
     script.setDisksHung("A", false);
   }

@@ -69,6 +69,8 @@ class MutationTest {
     "RESTART_TWO_BESIDE_HUNG_VOTER, consensus.leader.Leadership, !blockingVoters.isEmpty(), false",
     "RESTART_FOLLOWERS_OF_HUNG_LEADER, consensus.recovery.Evidence, kind == MemberKind.DATA &&, false &&",
     "HANG_ALL_FOLLOWERS, consensus.leader.StalledQuorum, && membership.countSeats(this::hasWorkingProcess) >= quorumSize, ''",
+    "DECLARE_HUNG_VOTER_LOST, consensus.election.Ballot, && canSaveVote(), ''",
+    "DECLARE_HUNG_LEADER_LOST, consensus.recovery.Coordinator, found == null && state.isStorageStalled(), false",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
