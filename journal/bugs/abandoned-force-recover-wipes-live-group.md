@@ -18,6 +18,9 @@ A volume thus carried the operator's intent for ever.
 - In every other meeting both sides keep their data. The volume is refused by a serving group, and stops a recovery with `OTHER_HISTORY`, because
   one volume does not show whether its history has committed.
 
+The first version compared positions across histories. A review showed that a second `force-recover` from an abandoned volume then
+discarded the intact logs, since the abandoned membership has the latest term. Such a log must now be contained in the forced one (`FORCE_ABANDONED_HISTORY_AGAIN`).
+
 A serving successor still ends a serving parent. The operator accepted that loss, and the alternative is two groups that serve the same slots for good.
 
 **Cost.** Peer protocol 3 adds a field to the report. An earlier build cannot say that it is forcing, so upgraded members keep their data until it leads.

@@ -267,8 +267,8 @@ public final class GroupAnalysis {
       case OTHER_HISTORY ->
           new Explanation(
               "The volumes of " + names + " hold another history of this group.",
-              "Decide which history is the right one, and restart the members that hold the other"
-                  + " on empty volumes. Keep their present volumes.");
+              "Keep the history that served last, and restart the members that hold the other"
+                  + " on their earlier volumes, or on empty ones. Keep their present volumes.");
       case YIELDING, IN_PROGRESS ->
           new Explanation(
               "It is electing a leader or recovering: " + obstacle.detail() + ".",

@@ -155,7 +155,7 @@ public final class DataMember implements MemberBehavior {
                 admissionState,
                 imageFetcher),
             new ForcedRecovery(
-                state, timers, shared.events(), shared.ports().random(), imageFetcher),
+                state, timers, shared.events(), shared.ports().random(), log, imageFetcher),
             leadership::startAfterRecovery);
     peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
     entryStream = new EntryStream(timers, log, leadership, peerLogs);

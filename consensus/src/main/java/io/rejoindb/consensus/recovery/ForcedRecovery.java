@@ -2,7 +2,9 @@ package io.rejoindb.consensus.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
@@ -33,6 +35,7 @@ public final class ForcedRecovery {
   private final Timer witnessDelayTimer;
   private final EventEmitter events;
   private final RandomGenerator random;
+  private final ReplicatedLog log;
   private final ImageFetcher imageFetcher;
   private final Timing timing;
 
@@ -44,8 +47,10 @@ public final class ForcedRecovery {
       Timers timers,
       EventEmitter events,
       RandomGenerator random,
+      ReplicatedLog log,
       ImageFetcher imageFetcher) {
     this.state = state;
+    this.log = log;
     this.witnessDelayTimer = timers.createTimer();
     this.events = events;
     this.random = random;
@@ -94,7 +99,7 @@ public final class ForcedRecovery {
   }
 
   /** Returns the leader, or the later log of a replaced history, that forbids a new history. */
-  private static @Nullable String findConflict(Evidence evidence) {
+  private @Nullable String findConflict(Evidence evidence) {
     for (PeerTable.PeerReport other : evidence.getAll()) {
       Report report = other.report();
       History history = report.history();
@@ -105,14 +110,24 @@ public final class ForcedRecovery {
           && evidence.getHistory().isSuccessorOf(history)
           && report.kind() == MemberKind.DATA
           && report.volumeUse() == VolumeUse.OWN
-          && report.lastPosition().isAfter(evidence.getOwn().report().lastPosition())) {
+          && mayHoldMore(history, report.lastPosition())) {
         return other.name()
-            + " has a more up-to-date log in history "
+            + " holds entries that this log lacks, in history "
             + history.id()
             + "; stop the members whose history is not to be kept";
       }
     }
     return null;
+  }
+
+  /**
+   * Terms order the logs of one history only. The membership of an abandoned forced recovery has a
+   * later term than all the writes that it left out.
+   */
+  private boolean mayHoldMore(History ancestor, LogPosition lastPosition) {
+    return (isActive() && ancestor.equals(parentHistory))
+        ? lastPosition.isAfter(log.getLastPosition())
+        : !log.contains(lastPosition) && lastPosition.isAfter(log.getBase());
   }
 
   RequestResult start(Evidence evidence) {
@@ -180,10 +195,6 @@ public final class ForcedRecovery {
    *     must exceed it, or that watermark would refuse every later recovery.
    */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence, int watermarkEpoch) {
-    if (watermarkEpoch >= evidence.getHistory().epoch()) {
-      return new RecoveryObstacle(
-          RecoveryObstacle.Kind.IN_PROGRESS, List.of(), startHistory(evidence, watermarkEpoch + 1));
-    }
     List<MemberName> pending =
         evidence.listMembers(seat -> !seat.isWitness() && !evidence.isHeard(seat));
     if (!pending.isEmpty() && witnessDelayTimer.isRunning()) {
@@ -192,7 +203,13 @@ public final class ForcedRecovery {
           pending,
           "the forced recovery waits for " + pending + " to set their data aside");
     }
-    return findTooFewMembers(evidence);
+    RecoveryObstacle tooFew = findTooFewMembers(evidence);
+    // Last, because the others set their data aside only for a direct successor.
+    if (tooFew == null && watermarkEpoch >= evidence.getHistory().epoch()) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.IN_PROGRESS, List.of(), startHistory(evidence, watermarkEpoch + 1));
+    }
+    return tooFew;
   }
 
   private static @Nullable RecoveryObstacle findTooFewMembers(Evidence evidence) {

@@ -57,7 +57,7 @@ public final class Fencing {
     if (report.hasHistory(history)) {
       sendSupersession(peer, report);
     } else if (peerHistory.isSuccessorOf(history)) {
-      if (isInEffect(peerHistory, report)) {
+      if (isInEffect(peerHistory, history, report)) {
         events.stopCore(
             StopReason.HISTORY_REPLACED,
             "force-recover replaced history "
@@ -85,9 +85,10 @@ public final class Fencing {
   /**
    * Returns whether this process gives up its data for {@code successor}, which {@code report}
    * names. A volume alone proves nothing: its forced recovery may have been abandoned. A witness
-   * keeps no copy and a forced recovery does not need it, so it waits for the result.
+   * keeps no copy and a forced recovery does not need it, so it waits for the result. So does a log
+   * of an earlier ancestor, whose position cannot be compared.
    */
-  private boolean isInEffect(History successor, Report report) {
+  private boolean isInEffect(History successor, History own, Report report) {
     if (isProvenLeader(report)) {
       return true;
     }
@@ -96,6 +97,7 @@ public final class Fencing {
     }
     return report.forcing()
         ? state.getIdentity().kind() == MemberKind.DATA
+            && successor.epoch() == own.epoch() + 1
             && !log.getLastPosition().isAfter(report.lastPosition())
         : isHeldByMajority(successor);
   }

@@ -122,10 +122,7 @@ final class ForcedRecoveryScenarios {
   static void abandonUncommittedHistory(Script script) {
     var staleVolume = script.copyVolumes("A");
     var intactVolumes = startOnWrongVolumes(script, staleVolume);
-    script.dropMessages((_, _, message) -> message instanceof Message.Append);
-    script.getGroup().operator().forceRecover();
-    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
-    script.settle();
+    forceUncommittedHistory(script);
     returnToIntactVolumes(script, intactVolumes);
     script.cutPower("A");
     script.startOn(staleVolume);
@@ -138,6 +135,37 @@ final class ForcedRecoveryScenarios {
     checkNoDataIsSetAside(script);
     script.cutPower("A");
     script.startEmpty("A");
+  }
+
+  /**
+   * A's stale volume holds an uncommitted history, whose membership has the latest term. E returns
+   * on its intact volume while a recovery is forced from that, and the command is then repeated.
+   */
+  static void forceAbandonedHistoryAgain(Script script) {
+    var intactVolumes = startOnWrongVolumes(script, script.copyVolumes("A"));
+    forceUncommittedHistory(script);
+    script.cutPower("ABCD");
+    script.heal();
+    script.restart("ABC");
+    script.settle();
+    script.getGroup().operator().forceRecover();
+    script.settle();
+    script.check(
+        "a second recovery is forced", script.countEvents(ReplicaEvent.Kind.FORCED_RECOVERY) == 2);
+    script.restart("E");
+    script.requireRefusal();
+    script.getGroup().operator().forceRecover();
+    script.requireRefusal();
+    checkNoDataIsSetAside(script);
+    script.cutPower("ABCEW");
+    script.startOn(intactVolumes);
+  }
+
+  private static void forceUncommittedHistory(Script script) {
+    script.dropMessages((_, _, message) -> message instanceof Message.Append);
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.settle();
   }
 
   /** The intact volumes return while A still forces a recovery from its stale one. */

@@ -61,6 +61,8 @@ public enum Scenario {
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonUncommittedHistory),
   RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
+  FORCE_ABANDONED_HISTORY_AGAIN(
+      5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::forceAbandonedHistoryAgain),
   ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
   ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
   ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),

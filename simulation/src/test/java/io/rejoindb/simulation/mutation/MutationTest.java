@@ -62,7 +62,7 @@ class MutationTest {
     "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, retries.staggerRetry();, ''",
     "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
-    "ABANDON_UNCOMMITTED_HISTORY, consensus.rejoin.Fencing, 'if (isInEffect(peerHistory, report))', if (true)",
+    "ABANDON_UNCOMMITTED_HISTORY, consensus.rejoin.Fencing, 'if (isInEffect(peerHistory, history, report))', if (true)",
     "ABANDON_FORCED_RECOVERY, consensus.model.Watermark, !provenInHistory, false",
     "RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY, consensus.rejoin.Fencing, && !log.getLastPosition().isAfter(report.lastPosition()), ''",
     "ROLL_BACK_TO_REPLACED_HISTORY, consensus.rejoin.Fencing, isHeldByMajority(successor), false",
@@ -71,6 +71,8 @@ class MutationTest {
     "HANG_ALL_FOLLOWERS, consensus.leader.StalledQuorum, && membership.countSeats(this::hasWorkingProcess) >= quorumSize, ''",
     "DECLARE_HUNG_VOTER_LOST, consensus.election.Ballot, && canSaveVote(), ''",
     "DECLARE_HUNG_LEADER_LOST, consensus.recovery.Coordinator, found == null && state.isStorageStalled(), false",
+    "FORCE_ABANDONED_HISTORY_AGAIN, consensus.rejoin.Fencing, && successor.epoch() == own.epoch() + 1, ''",
+    "FORCE_ABANDONED_HISTORY_AGAIN, consensus.recovery.ForcedRecovery, isActive() && ancestor.equals(parentHistory), true",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
@@ -108,7 +110,9 @@ class MutationTest {
     assertRandomFaultsBreak(
         List.of(
             new Patch(
-                "consensus.rejoin.Fencing", "if (isInEffect(peerHistory, report))", "if (true)"),
+                "consensus.rejoin.Fencing",
+                "if (isInEffect(peerHistory, history, report))",
+                "if (true)"),
             new Patch(
                 "consensus.recovery.ForcedRecovery",
                 "state.setForcedHistory(successor);",
