@@ -129,7 +129,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Command(
       name = "availability",
       mixinStandardHelpOptions = true,
-      description = "Estimates a group's yearly unavailability with 0, 1 and 2 witnesses.")
+      description = "Estimates a group's yearly unavailability with and without trusted witnesses.")
   void estimateAvailability() {
     getOutput().println(AvailabilityEstimate.formatTable());
   }

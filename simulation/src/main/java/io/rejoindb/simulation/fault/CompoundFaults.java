@@ -204,7 +204,10 @@ final class CompoundFaults {
     networkFaults.separateProcesses(side, duration);
   }
 
-  /** Copies the volumes of {@code first} and of as many others as the bound permits. */
+  /**
+   * Copies the volumes of {@code first} and of as many others as the bound permits. An untrusted
+   * witness does not count.
+   */
   private Map<Member, SimulatedVolume> copyVolumes(Member first) {
     List<Member> candidates = shuffleMembers();
     candidates.remove(first);
@@ -218,6 +221,14 @@ final class CompoundFaults {
         copies.put(member, cluster.copyVolume(scheduler.getProcess(member).getVolume()));
       } else {
         chosen.removeLast();
+      }
+    }
+    for (Member member : candidates) {
+      if (member.isWitness()
+          && !cluster.getSettings().timing().trustsWitness()
+          && random.nextBoolean()) {
+        copies.computeIfAbsent(
+            member, _ -> cluster.copyVolume(scheduler.getProcess(member).getVolume()));
       }
     }
     return copies;

@@ -1,0 +1,25 @@
+# Three damaged members lose a write whose intact volume is attached nowhere
+
+**Found by** reading the recovery rules, and reproduced in the simulator. **Partly fixed.**
+
+**Symptom.** A write is on A, B, C and the witness. B and C return from snapshots, and A starts on an empty volume or is declared lost, while its intact volume is not attached.
+Three volumes match, so the group recovers without the write.
+
+**Cause.** Only the witness knows of the write. A recovery with every data member did not wait for it, so a witness that started a moment late could not object.
+
+**Fix.** If a member is declared lost or runs on a volume that does not match, the recovery waits for each witness that votes. Every acknowledged write is on four data
+members, or on three and the witness. So with an intact witness, three damaged members can no longer lose it unnoticed in such a recovery.
+
+**What remains, and why.**
+
+- *The witness is damaged too, or the group has none.* Compare two runs. In one, the write happened and B, C and the witness were rolled back to the moment before. In the other, the power failed
+  at that moment and only A's volume is gone. Every running process has the same bytes in both. The second is within the fault bound and must recover, so the first does too.
+  Only state outside the group can differ: other groups' watermarks and a client's are checked, but they are learned lazily.
+- *All three are recent copies that match, and the witness is down.* This equals a plain power cut that the witness did not survive. Refusing would make every cold start
+  of up to 50 groups depend on one process, so it is a choice, not an impossibility.
+
+`status` tells the operator to look for the volume first. If it is attached later, its entries are set aside, not deleted.
+
+**Cost.** A group with a lost or empty volume and no leader stays down until its witness starts somewhere, on an empty volume if need be.
+
+**Tests.** The scenario `START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS` and the mutant `RECOVERY_PRECEDES_WITNESS_VETO`. `DetachedVolumeTest` is expected to fail, and shows the first remaining case.
