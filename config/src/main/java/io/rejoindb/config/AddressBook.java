@@ -1,6 +1,7 @@
 package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +93,15 @@ public final class AddressBook {
     }
     addresses.putAll(listedAddresses);
     return addresses;
+  }
+
+  /** Returns the data members of {@code group} that the file lists beyond those of the layout. */
+  public List<MemberName> listAddedMembers(GroupId group) {
+    ClusterLayout current = layout;
+    return listedAddresses.keySet().stream()
+        .filter(name -> current.findGroup(name).filter(group::equals).isPresent())
+        .filter(name -> !current.getMembers(group).contains(name))
+        .toList();
   }
 
   /**

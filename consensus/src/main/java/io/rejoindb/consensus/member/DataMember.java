@@ -151,6 +151,7 @@ public final class DataMember implements MemberBehavior {
                 shared.peers(),
                 shared.messenger(),
                 shared.ports().watermarks(),
+                shared.ports().addedMembers(),
                 log,
                 admissionState,
                 imageFetcher),

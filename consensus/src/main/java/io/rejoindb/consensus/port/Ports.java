@@ -7,6 +7,7 @@ public record Ports(
     Network network,
     ReplicaStorage storage,
     OutsideWatermarks watermarks,
+    AddedMembers addedMembers,
     LeaderCounter leaderCounter,
     ReplicaListener listener,
     RandomGenerator random,

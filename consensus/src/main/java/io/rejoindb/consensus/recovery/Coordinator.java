@@ -86,7 +86,7 @@ public final class Coordinator {
     Evidence evidence = gatherEvidence();
     return evidence != null
         && RecoveryConditions.findObstacle(evidence, true) == null
-        && RecoveryConditions.findSilentWitnessObstacle(evidence) == null;
+        && assessor.findDamageObstacle(evidence) == null;
   }
 
   public RequestResult forceRecover() {

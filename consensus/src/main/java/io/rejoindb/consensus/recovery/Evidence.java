@@ -217,6 +217,14 @@ final class Evidence {
         seat -> !seat.isWitness() && !seat.isAbsent() && !isHeard(seat) && !isDeclaredLost(seat));
   }
 
+  /** Returns the data members that are declared lost, or run on a volume that does not match. */
+  List<MemberName> listDamagedMembers() {
+    return listMembers(seat ->
+        !seat.isWitness()
+            && !seat.isAbsent()
+            && (isDeclaredLost(seat) || (hasUsableVolume(seat) && !hasMatchingVolume(seat))));
+  }
+
   List<MemberName> listMembers(Predicate<Seat> predicate) {
     return getMembership().seats().stream().filter(predicate).map(Seat::name).toList();
   }

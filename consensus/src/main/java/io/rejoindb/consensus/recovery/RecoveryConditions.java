@@ -77,20 +77,36 @@ final class RecoveryConditions {
   }
 
   /**
-   * Returns the wait for a silent witness, or null. Once a data volume is known to be lost, others
-   * may be stale unnoticed, and only the witness can show that the best log lacks a write.
+   * Returns the wait for silent members that K lacks, or null. K may predate the {@code
+   * replace-member} that added them, and then counts retired names, which no fault bound limits.
    */
-  static @Nullable RecoveryObstacle findSilentWitnessObstacle(Evidence evidence) {
-    List<MemberName> damaged =
-        evidence.listMembers(seat ->
-            !seat.isWitness()
-                && !seat.isAbsent()
-                && (evidence.isDeclaredLost(seat)
-                    || (evidence.hasUsableVolume(seat) && !evidence.hasMatchingVolume(seat))));
+  static @Nullable RecoveryObstacle findAddedMemberObstacle(
+      Evidence evidence, List<MemberName> addedNames) {
+    List<MemberName> silent =
+        addedNames.stream()
+            .filter(name -> evidence.getMembership().findSeat(name) == null)
+            .filter(name ->
+                evidence.getAll().stream()
+                    .noneMatch(
+                        other -> other.name().equals(name) && other.report().representsMember()))
+            .toList();
+    return silent.isEmpty()
+        ? null
+        : new RecoveryObstacle(
+            RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+            silent,
+            "the best log may predate the replace-member that added "
+                + silent
+                + "; remove a name from the address file only if it is not a member");
+  }
+
+  /** Returns the wait for a silent witness, which could veto the best log, or null. */
+  static @Nullable RecoveryObstacle findSilentWitnessObstacle(
+      Evidence evidence, List<MemberName> damaged) {
     List<MemberName> silent =
         evidence.listMembers(seat ->
             seat.isWitness() && seat.isVoter() && !seat.vacant() && !evidence.isHeard(seat));
-    return damaged.isEmpty() || silent.isEmpty()
+    return silent.isEmpty()
         ? null
         : new RecoveryObstacle(
             RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.OutsideWatermarks;
@@ -96,6 +97,7 @@ class CoreDriverTest {
             createIdlePort(Network.class),
             new ReadOnlyStorage(),
             createIdlePort(OutsideWatermarks.class),
+            AddedMembers.NONE,
             LeaderCounter.NONE,
             createIdlePort(ReplicaListener.class),
             random,

@@ -33,6 +33,12 @@ public final class Scheduler {
       members.add(
           new Member(new MemberName(name), witness ? MemberKind.WITNESS : MemberKind.DATA, i));
     }
+    List<Member> initialMembers = List.copyOf(members);
+    cluster.setAddedMembers(() ->
+        members.stream()
+            .filter(member -> !initialMembers.contains(member))
+            .map(Member::name)
+            .toList());
   }
 
   /** Starts every member on an empty volume. */

@@ -3,8 +3,10 @@ package io.rejoindb.simulation.host;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.port.LeaderCounter;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.store.EntryPayload;
@@ -30,6 +32,7 @@ public final class Cluster {
   private final List<Observer> observers = new ArrayList<>();
   private final List<ReplicaProcess> processes = new ArrayList<>();
   private LeaderCounter leaderCounter = LeaderCounter.NONE;
+  private AddedMembers addedMembers = AddedMembers.NONE;
   private int processCount;
   private int volumeCount;
   private long requestCount;
@@ -50,6 +53,14 @@ public final class Cluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  public void setAddedMembers(AddedMembers members) {
+    addedMembers = members;
+  }
+
+  List<MemberName> listAddedMembers() {
+    return addedMembers.listNames();
   }
 
   /** Tells the other groups the watermark of each running core, as gossip does. */

@@ -92,6 +92,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
             this,
             storage,
             this,
+            cluster::listAddedMembers,
             cluster::countLeadersAt,
             this,
             random.fork(),

@@ -50,6 +50,7 @@ public enum Scenario {
   RECOVER_WITH_MANY_CLONES(7, 0, RecoveryScenarios::recoverWithManyClones),
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),
   REPLACE_CLONE_BY_ORIGINAL(3, 0, RecoveryScenarios::replaceCloneByOriginal),
+  START_RETIRED_MEMBERS(3, 0, ReplacementScenarios::startRetiredMembers),
   ROLL_BACK_TO_DECLARATION(3, 0, RecoveryScenarios::rollBackToDeclaration),
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, ForcedRecoveryScenarios::forceRecoveryWithPendingWrite),
   FORCE_RECOVERY_BEHIND_LATER_EPOCH(3, 0, ForcedRecoveryScenarios::forceRecoveryBehindLaterEpoch),

@@ -228,7 +228,13 @@ enum Mutation {
               + " || evidence.isHeard(seat) ||")),
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
-      new Patch("consensus.recovery.RecoveryConditions", "damaged.isEmpty() ||", "true ||")),
+      new Patch(
+          "consensus.recovery.Assessor",
+          "RecoveryConditions.findSilentWitnessObstacle(evidence, damaged)",
+          "null")),
+  RECOVERY_IGNORES_ADDED_MEMBERS(
+      Scenario.START_RETIRED_MEMBERS,
+      new Patch("consensus.recovery.Assessor", "addedMembers.listNames()", "List.of()")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,

@@ -1,0 +1,72 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import java.util.List;
+import java.util.Map;
+
+/** Traces with names that {@code replace-member} has retired, in a group of three. */
+final class ReplacementScenarios {
+  private ReplacementScenarios() {}
+
+  /** The retired names match C's old membership. The group must wait for their successors. */
+  static void startRetiredMembers(Script script) {
+    List<ReplicaProcess> retired = startRetiredMembersBesideRollback(script);
+    script.requireRefusal();
+    retired.forEach(process -> process.crash(ExitCause.KILLED));
+  }
+
+  /**
+   * N and O replace A and B. After a power cut C comes back rolled back to before that, the retired
+   * A on its own volume, and the retired B on an empty one.
+   *
+   * @return the processes of A and B
+   */
+  static List<ReplicaProcess> startRetiredMembersBesideRollback(Script script) {
+    Group group = script.getGroup();
+    var backup = script.copyVolumes("C");
+    script.transferLeadership("C");
+    ReplicaProcess first = replaceMember(script, "A", "N");
+    ReplicaProcess second = replaceMember(script, "B", "O");
+    script.requireWrite();
+    script.cutPower("NOC");
+    // The accounting is by seat, and would count the retired names for their successors.
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(backup);
+    script.startOn(Map.of(first.getMember(), first.getVolume()));
+    script.startOn(Map.of(second.getMember(), group.cluster().createVolume()));
+    return List.of(
+        group.scheduler().getProcess(first.getMember()),
+        group.scheduler().getProcess(second.getMember()));
+  }
+
+  /**
+   * Cuts the power of {@code oldName}, gives its seat to {@code newName}, and returns its process.
+   */
+  private static ReplicaProcess replaceMember(Script script, String oldName, String newName) {
+    Group group = script.getGroup();
+    ReplicaProcess replaced = script.listProcesses(oldName).getFirst();
+    Member added =
+        new Member(new MemberName(newName), MemberKind.DATA, replaced.getMember().seatIndex());
+    script.cutPower(oldName);
+    group
+        .scheduler()
+        .start(added, group.cluster().createVolume(), group.scheduler().drawFreeAddress());
+    group.scheduler().publishAddress(added);
+    group.operator().replaceMember(replaced.getMember(), added);
+    script.require(
+        newName + " has a seat",
+        () -> {
+          Membership membership = group.checkers().committedLog().getMembership();
+          return membership != null && membership.findSeat(added.name()) != null;
+        });
+    group.scheduler().assignSeat(added);
+    script.requireConvergence();
+    return replaced;
+  }
+}
