@@ -24,6 +24,7 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership, won by an election or by a recovery. */
@@ -212,9 +213,9 @@ public final class Leader {
                     && progress.getMatchIndex().isAtLeast(firstIndex));
   }
 
-  /** Returns the stalled voters because of which only a recovery can resume the writes. */
-  List<MemberName> listBlockingVoters() {
-    return stalledQuorum.listBlockingVoters(isMembershipSettled());
+  /** Returns the voters because of which only a recovery can resume the writes. */
+  List<MemberName> listBlockingVoters(BooleanSupplier canRecover) {
+    return stalledQuorum.listBlockingVoters(isMembershipSettled(), canRecover);
   }
 
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */

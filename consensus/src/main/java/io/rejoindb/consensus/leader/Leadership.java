@@ -212,10 +212,19 @@ public final class Leadership {
     if (leader != null && !leader.tick()) {
       state.becomeFollower("no quorum answers");
     }
-    List<MemberName> blockingVoters = leader == null ? List.of() : leader.listBlockingVoters();
+  }
+
+  /**
+   * Steps down if voters that store nothing keep this leader from admitting their replacements.
+   *
+   * @param canRecover whether the current reports suffice for a recovery
+   */
+  public void abandonStalledQuorum(BooleanSupplier canRecover) {
+    List<MemberName> blockingVoters =
+        leader == null ? List.of() : leader.listBlockingVoters(canRecover);
     if (!blockingVoters.isEmpty()) {
       state.becomeFollower(
-          "no member can be admitted while the volumes of " + blockingVoters + " are stalled");
+          "no member can be admitted while " + blockingVoters + " acknowledge no entries");
     }
   }
 

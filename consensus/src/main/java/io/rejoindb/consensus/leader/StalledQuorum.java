@@ -13,12 +13,14 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a quorum that answers only thanks to voters with stalled volumes. Their answers keep the
- * leader in its term, but it can commit nothing, not even the admission of the processes that would
- * replace them.
+ * Detects a quorum that answers only thanks to voters whose volumes are stalled, or that copy a
+ * snapshot. Their answers keep the leader in its term, but it can commit nothing, not even the
+ * admission of the processes that would replace them.
  */
 final class StalledQuorum {
   private final ReplicaState state;
@@ -27,9 +29,7 @@ final class StalledQuorum {
   private final ProgressTable followers;
   private LogIndex commitIndex = LogIndex.ZERO;
 
-  /**
-   * Runs from when entries began to wait at {@code commitIndex}; null unless a voter is stalled.
-   */
+  /** Runs from when entries began to wait at {@code commitIndex}; null unless a voter blocks. */
   private @Nullable Timer commitTimer;
 
   StalledQuorum(ReplicaState state, Timers timers, ReplicatedLog log, ProgressTable followers) {
@@ -40,16 +40,34 @@ final class StalledQuorum {
   }
 
   /**
-   * Returns the stalled voters once nothing has committed for the witness delay, if only a recovery
-   * can form a quorum without them. If too few volumes work even for that, the leader still serves
+   * Returns those voters once nothing has committed for the witness delay, if only a recovery can
+   * form a quorum without them. If too few volumes work even for that, the leader still serves
    * reads.
    *
    * @param canPromote whether the leader may propose a membership
+   * @param canRecover whether the current reports suffice for a recovery
    */
-  List<MemberName> listBlockingVoters(boolean canPromote) {
+  List<MemberName> listBlockingVoters(boolean canPromote, BooleanSupplier canRecover) {
     Membership membership = followers.getMembership();
-    boolean isBlocked =
+    if (!isCommitOverdue(membership)
+        || membership.countSeats(seat -> isHolderWorking(seat) && (seat.isVoter() || canPromote))
+            >= Quorum.getSize(membership)) {
+      return List.of();
+    }
+    // A snapshot ends by itself, so it is worth only a recovery that commits at once.
+    boolean needsRecovery =
         membership.countSeats(this::isStalledVoter) > 0
+            ? membership.countSeats(this::hasWorkingProcess) >= Quorum.getSize(membership)
+            : Quorum.isReached(membership, this::hasWorkingVoterVolume)
+                && canRecover.getAsBoolean();
+    return needsRecovery
+        ? membership.seats().stream().filter(this::isBlockingVoter).map(Seat::name).toList()
+        : List.of();
+  }
+
+  private boolean isCommitOverdue(Membership membership) {
+    boolean isBlocked =
+        membership.countSeats(this::isBlockingVoter) > 0
             && log.getLastIndex().isAfter(log.getCommitIndex())
             && log.getCommitIndex().equals(commitIndex);
     commitIndex = log.getCommitIndex();
@@ -58,16 +76,12 @@ final class StalledQuorum {
     } else if (commitTimer == null) {
       commitTimer = timers.startTimer(timers.getTiming().witnessDelay());
     }
-    if (commitTimer == null || commitTimer.isRunning()) {
-      return List.of();
-    }
-    int quorumSize = Quorum.getSize(membership);
-    int admittedCount =
-        membership.countSeats(seat -> isHolderWorking(seat) && (seat.isVoter() || canPromote));
-    return admittedCount < quorumSize
-            && membership.countSeats(this::hasWorkingProcess) >= quorumSize
-        ? membership.seats().stream().filter(this::isStalledVoter).map(Seat::name).toList()
-        : List.of();
+    return commitTimer != null && !commitTimer.isRunning();
+  }
+
+  private boolean isBlockingVoter(Seat seat) {
+    Progress holder = followers.findHolder(seat);
+    return isStalledVoter(seat) || (seat.isVoter() && holder != null && holder.needsSnapshot());
   }
 
   private boolean isStalledVoter(Seat seat) {
@@ -79,15 +93,24 @@ final class StalledQuorum {
   }
 
   private boolean isHolderWorking(Seat seat) {
-    return followers.isResponsive(seat) && !isStalledVoter(seat);
+    return followers.canAcknowledge(seat) && !isStalledVoter(seat);
   }
 
   /** An absent witness is no part of a quorum, and a recovery does not admit it. */
   private boolean hasWorkingProcess(Seat seat) {
     return !(seat.isWitness() && seat.isAbsent())
-        && (isHolderWorking(seat)
-            || followers.getAll().stream()
-                .anyMatch(progress ->
-                    progress.getPeer().name().equals(seat.name()) && progress.isResponsive()));
+        && (isHolderWorking(seat) || streamWorkingProcesses(seat).findAny().isPresent());
+  }
+
+  private boolean hasWorkingVoterVolume(Seat seat) {
+    return isHolderWorking(seat)
+        || streamWorkingProcesses(seat)
+            .anyMatch(progress -> seat.isMatchedBy(progress.getReport().generations()));
+  }
+
+  private Stream<Progress> streamWorkingProcesses(Seat seat) {
+    return followers.getAll().stream()
+        .filter(
+            progress -> progress.getPeer().name().equals(seat.name()) && progress.canAcknowledge());
   }
 }

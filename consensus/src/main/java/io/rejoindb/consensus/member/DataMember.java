@@ -221,6 +221,7 @@ public final class DataMember implements MemberBehavior {
     campaign.tick();
     coordinator.tick();
     leadership.tick();
+    leadership.abandonStalledQuorum(coordinator::canRecover);
     leadership.abandonStalledRecovery(coordinator::canRecover);
     applier.flush();
   }

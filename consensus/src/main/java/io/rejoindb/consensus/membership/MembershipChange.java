@@ -13,7 +13,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Collects single steps for one membership entry, each of which keeps a responsive quorum. */
+/**
+ * Collects single steps for one membership entry, each of which keeps a quorum that can acknowledge
+ * it.
+ */
 final class MembershipChange {
   private final ProgressTable followers;
   private final List<ReplicaEvent> events = new ArrayList<>();
@@ -38,13 +41,14 @@ final class MembershipChange {
   }
 
   boolean isProposable() {
-    return !events.isEmpty() && Quorum.isReached(membership, followers::isResponsive);
+    return !events.isEmpty() && Quorum.isReached(membership, followers::canAcknowledge);
   }
 
   /** Replaces {@code seat} if {@code spareVoterCount} responsive voters beyond a quorum remain. */
   boolean tryStep(
       Seat seat, Seat next, int spareVoterCount, ReplicaEvent.Kind kind, String detail) {
-    if (Quorum.countSpareVoters(membership.replaceSeat(seat.name(), next), followers::isResponsive)
+    if (Quorum.countSpareVoters(
+            membership.replaceSeat(seat.name(), next), followers::canAcknowledge)
         < spareVoterCount) {
       return false;
     }

@@ -121,6 +121,11 @@ public final class Progress {
         && !report.has(Report.Flag.STALLED);
   }
 
+  /** Returns whether it is responsive, and need not install a snapshot before the next entry. */
+  public boolean canAcknowledge() {
+    return isResponsive() && !needsSnapshot;
+  }
+
   /** Returns whether the process trails the leader by less than an election timeout. */
   public boolean isCaughtUp() {
     return isWitness() || (caughtUp && !timers.isDue(catchUpStartTime + timing.electionTimeout()));
@@ -171,7 +176,7 @@ public final class Progress {
     return probing;
   }
 
-  boolean needsSnapshot() {
+  public boolean needsSnapshot() {
     return needsSnapshot;
   }
 

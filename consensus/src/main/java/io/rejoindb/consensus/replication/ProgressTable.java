@@ -118,6 +118,11 @@ public final class ProgressTable {
     return isSelf(seat) || (holder != null && holder.isResponsive());
   }
 
+  public boolean canAcknowledge(Seat seat) {
+    Progress holder = findHolder(seat);
+    return isSelf(seat) || (holder != null && holder.canAcknowledge());
+  }
+
   /** Returns whether the holder of {@code seat} answers, or has not had the time to answer yet. */
   public boolean isAlive(Seat seat) {
     return isSelf(seat)

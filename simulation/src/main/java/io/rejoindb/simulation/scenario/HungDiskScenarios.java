@@ -5,7 +5,7 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.ReplicaProcess;
 
-/** Traces in which a process answers while its disk hangs. It must count as a silent one. */
+/** Traces in which a process answers but stores nothing, mostly because its disk hangs. */
 final class HungDiskScenarios {
   private HungDiskScenarios() {}
 
@@ -57,6 +57,14 @@ final class HungDiskScenarios {
     script.require(
         "a read is confirmed", () -> read.getOutcome() == ClientRequest.Outcome.READ_CONFIRMED);
     script.setDisksHung("BCDEW", false);
+  }
+
+  /** E is a voter that waits for a snapshot, and C and D restart. */
+  static void restartTwoDuringSnapshot(Script script) {
+    script.withholdSnapshotsFrom("E");
+    script.cutPower("CD");
+    script.restart("CD");
+    script.requireWrite();
   }
 
   private static void restartBesideHungDisk(Script script, String restarted, String hung) {

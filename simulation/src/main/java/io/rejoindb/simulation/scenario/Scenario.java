@@ -85,6 +85,7 @@ public enum Scenario {
       3, 1, Witness.UNTRUSTED, HungDiskScenarios::restartOneBesideHungWitness),
   RESTART_FOLLOWERS_OF_HUNG_LEADER(5, 1, HungDiskScenarios::restartFollowersOfHungLeader),
   DECLARE_HUNG_LEADER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungLeaderLost),
+  RESTART_TWO_DURING_SNAPSHOT(5, 1, Witness.UNTRUSTED, HungDiskScenarios::restartTwoDuringSnapshot),
   HANG_ALL_FOLLOWERS(5, 1, HungDiskScenarios::hangAllFollowers),
   ROLL_BACK_WITNESS_AND_TWO_HOLDERS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::rollBackWitnessAndTwoHolders),

@@ -4,6 +4,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
@@ -24,10 +25,12 @@ import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.network.MessageFilter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -174,6 +177,25 @@ public final class Script {
         names.contains(recipient.name().value())
             && message instanceof Message.Append append
             && !append.entries().isEmpty());
+  }
+
+  /** Leaves {@code names} so far behind that they need a snapshot, whose offers never arrive. */
+  void withholdSnapshotsFrom(String names) {
+    Set<MemberName> snapshotRecipients = new HashSet<>();
+    dropMessages((_, recipient, message) ->
+        switch (message) {
+          case Message.Append append ->
+              names.contains(recipient.name().value()) && !append.entries().isEmpty();
+          case Message.SnapshotOffer _ -> {
+            snapshotRecipients.add(recipient.name());
+            yield true;
+          }
+          default -> false;
+        });
+    for (int i = 0; i < 10 && snapshotRecipients.size() < names.length(); i++) {
+      requireCompaction();
+    }
+    check(names + " need a snapshot", snapshotRecipients.size() == names.length());
   }
 
   public void heal() {

@@ -3,15 +3,12 @@ package io.rejoindb.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Traces of rule 7: when a witness lets a recovery go without a member, and when it must not. */
 final class WitnessScenarios {
@@ -99,21 +96,7 @@ final class WitnessScenarios {
    */
   static void restartCurrentVoterLate(Script script) {
     script.transferLeadership("B");
-    Set<MemberName> snapshotRecipients = new HashSet<>();
-    script.dropMessages((_, recipient, message) ->
-        switch (message) {
-          case Message.Append append ->
-              "AD".contains(recipient.name().value()) && !append.entries().isEmpty();
-          case Message.SnapshotOffer _ -> {
-            snapshotRecipients.add(recipient.name());
-            yield true;
-          }
-          default -> false;
-        });
-    for (int i = 0; i < 10 && snapshotRecipients.size() < 2; i++) {
-      script.requireCompaction();
-    }
-    script.check("A and D need a snapshot", snapshotRecipients.size() == 2);
+    script.withholdSnapshotsFrom("AD");
     script.cutPower("ABCDEW");
     var intactVolume = script.copyVolumes("E");
     script.restart("ABCDW");

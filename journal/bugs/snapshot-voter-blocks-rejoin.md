@@ -1,0 +1,14 @@
+# While a voter copied a snapshot, two restarts stopped all writes
+
+**Found by** an independent test of the core.
+
+**Symptom.** One voter of five was fetching a snapshot, and two others restarted on current volumes. No write succeeded until the copy ended, 21 s later. A third restart cured it at once.
+
+**Cause.** The voter answered, so the leader counted on it. It proposed the admissions, which only that voter could commit, and never stepped down.
+
+**Fix.** A membership is proposed only with a quorum that needs no snapshot. This matters for what follows: the proposed entry would make the restarted members learners, and a recovery promotes nobody.
+The leader then steps down as for [a stalled voter](stalled-voter-blocks-rejoin.md), but only if a recovery can commit at once, because a copy ends by itself.
+
+**Cost.** Writes still wait for the witness delay, 3 s.
+
+**Test.** The scenario `RESTART_TWO_DURING_SNAPSHOT`, and its mutant of `Progress` in `MutationTest`.
