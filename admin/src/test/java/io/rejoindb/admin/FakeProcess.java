@@ -110,6 +110,7 @@ public final class FakeProcess {
         null,
         null,
         false,
+        false,
         false);
   }
 

@@ -86,7 +86,8 @@ public final class Fixtures {
         null,
         null,
         false,
-        true);
+        true,
+        false);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

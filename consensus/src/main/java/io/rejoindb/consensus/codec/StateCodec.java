@@ -74,6 +74,7 @@ public final class StateCodec {
     if (out.hasFieldsOf(PeerProtocol.V3)) {
       out.writeBoolean(report.forcing());
       out.writeBoolean(report.trustsWitness());
+      out.writeBoolean(report.awaitsMembers());
     }
   }
 
@@ -93,6 +94,7 @@ public final class StateCodec {
         Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))),
         in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null,
         in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null,
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
   }

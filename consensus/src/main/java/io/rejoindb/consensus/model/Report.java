@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param forcing whether {@code history} is that of a forced recovery which this process runs now;
  *     never before peer protocol 3. It is no flag, since earlier builds reject an unknown one.
  * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
+ * @param awaitsMembers whether its own recovery lacks the report of a member; never before peer
+ *     protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -35,7 +37,8 @@ public record Report(
     @Nullable VolumeOffer offer,
     @Nullable Peer standby,
     boolean forcing,
-    boolean trustsWitness) {
+    boolean trustsWitness,
+    boolean awaitsMembers) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

@@ -113,6 +113,7 @@ public final class Coordinator {
       assessor.onLeaderHeard();
       forcedRecovery.finish();
       obstacle = null;
+      state.setAwaitingMembers(false);
       retries.resetFailureCount();
     } else if (prepare != null) {
       continuePrepare(prepare);
@@ -289,6 +290,7 @@ public final class Coordinator {
             || obstacle.kind() != found.kind()
             || !obstacle.members().equals(found.members());
     obstacle = found;
+    state.setAwaitingMembers(found.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
     if (changed
         && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS
         && found.kind() != RecoveryObstacle.Kind.YIELDING) {

@@ -30,6 +30,7 @@ final class Precedence {
   private final Timing timing;
   private @Nullable Timer electionGraceTimer;
   private @Nullable Timer equalGraceTimer;
+  private @Nullable Timer takeoverTimer;
 
   Precedence(ReplicaState state, Timers timers) {
     this.state = state;
@@ -38,6 +39,7 @@ final class Precedence {
   }
 
   void reset() {
+    takeoverTimer = null;
     electionGraceTimer = null;
     equalGraceTimer = null;
   }
@@ -85,12 +87,27 @@ final class Precedence {
           List.of(),
           "a quorum is proven and is electing a leader");
     }
-    return evidence
-        .findBestLog(other ->
-            other.report().has(Report.Flag.CAN_COORDINATE)
-                && other.report().lastPosition().isAfter(evidence.getOwn().report().lastPosition()))
-        .map(other -> yieldTo(other, "has a more up-to-date log"))
-        .orElse(null);
+    PeerTable.PeerReport better =
+        evidence
+            .findBestLog(other ->
+                other.report().has(Report.Flag.CAN_COORDINATE)
+                    && other
+                        .report()
+                        .lastPosition()
+                        .isAfter(evidence.getOwn().report().lastPosition()))
+            .orElse(null);
+    // Its holder may be cut off from a member that this process hears, which then copies that log.
+    if (better == null
+        || !better.report().awaitsMembers()
+        || !evidence.listMissingMembers().isEmpty()) {
+      takeoverTimer = null;
+    } else if (takeoverTimer == null) {
+      takeoverTimer =
+          timers.startTimer(timing.witnessDelay() + GRACE_TIMEOUT_COUNT * timing.electionTimeout());
+    }
+    return better == null || (takeoverTimer != null && !takeoverTimer.isRunning())
+        ? null
+        : yieldTo(better, "has a more up-to-date log");
   }
 
   /**

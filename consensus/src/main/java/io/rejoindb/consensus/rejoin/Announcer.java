@@ -111,7 +111,8 @@ public final class Announcer {
         offer,
         state.isLeader() ? leaderContact.findStandby() : null,
         state.isForcing(),
-        timing.trustsWitness());
+        timing.trustsWitness(),
+        state.isAwaitingMembers());
   }
 
   /**

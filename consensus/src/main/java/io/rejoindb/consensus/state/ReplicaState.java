@@ -46,6 +46,7 @@ public final class ReplicaState {
   private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
+  private boolean awaitingMembers;
 
   public ReplicaState(
       ReplicaIdentity identity,
@@ -215,6 +216,15 @@ public final class ReplicaState {
   public void markLeaving() {
     leaving = true;
     timers.requestTick();
+  }
+
+  /** Returns whether a recovery by this process lacks the report of a member. */
+  public boolean isAwaitingMembers() {
+    return awaitingMembers;
+  }
+
+  public void setAwaitingMembers(boolean awaiting) {
+    awaitingMembers = awaiting;
   }
 
   public void setStorageStalled(boolean stalled) {

@@ -215,7 +215,8 @@ class RecoveryConditionsTest {
             offer,
             null,
             false,
-            trustsWitness));
+            trustsWitness,
+            false));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -219,6 +219,7 @@ final class GossipCluster implements AutoCloseable {
               null,
               null,
               false,
+              false,
               false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(

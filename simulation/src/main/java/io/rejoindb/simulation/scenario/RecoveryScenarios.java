@@ -27,6 +27,18 @@ final class RecoveryScenarios {
     script.requireRefusal();
   }
 
+  /** After a power cut only A has the last entry, and the link between A and B is down. */
+  static void recoverBesideBrokenLink(Script script) {
+    script.dropEntriesTo("BCDE");
+    script.submitWrites();
+    script.settle();
+    script.cutPower("ABCDE");
+    script.dropMessages((sender, recipient, _) ->
+        "AB".contains(sender.name().value()) && "AB".contains(recipient.name().value()));
+    script.restart("ABCDE");
+    script.requireWrite();
+  }
+
   /** The promotion of D and E and a write commit on A, D and E. A rolls back. */
   static void promoteLearnersUnseen(Script script) {
     script.dropEntriesTo("DE");

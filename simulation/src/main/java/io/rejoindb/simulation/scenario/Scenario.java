@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 public enum Scenario {
   ROLL_BACK_TWO_HOLDERS(5, 0, RecoveryScenarios::rollBackTwoHolders),
   ROLL_BACK_TWO_HOLDERS_WITH_WITNESS(5, 1, RecoveryScenarios::rollBackTwoHolders),
+  RECOVER_BESIDE_BROKEN_LINK(5, 0, RecoveryScenarios::recoverBesideBrokenLink),
   PROMOTE_LEARNERS_UNSEEN(5, 0, RecoveryScenarios::promoteLearnersUnseen),
   REMOVE_VOTERS_LOCALLY(5, 0, RecoveryScenarios::removeVotersLocally),
   REPEAT_RECOVERY_WITH_ABSENT_MEMBERS(5, 0, RecoveryScenarios::repeatRecoveryWithAbsentMembers),

@@ -74,6 +74,7 @@ class MutationTest {
     "DECLARE_HUNG_LEADER_LOST, consensus.recovery.Coordinator, found == null && state.isStorageStalled(), false",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.rejoin.Fencing, && successor.epoch() == own.epoch() + 1, ''",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.recovery.ForcedRecovery, isActive() && ancestor.equals(parentHistory), true",
+    "RECOVER_BESIDE_BROKEN_LINK, consensus.recovery.Precedence, !better.report().awaitsMembers(), true",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
