@@ -8,7 +8,8 @@
 
 **Fix.** A membership is proposed only with a quorum that needs no snapshot. This matters for what follows: the proposed entry would make the restarted members learners, and a recovery promotes nobody.
 The leader then steps down as for [a stalled voter](stalled-voter-blocks-rejoin.md), but only if a recovery can commit at once, because a copy ends by itself.
+That alone led to a new election every 3 s, won with the copying voter's vote. A process that copies an image now refuses pre-votes: a leader that needs its vote needs its acknowledgement too.
 
 **Cost.** Writes still wait for the witness delay, 3 s.
 
-**Test.** The scenario `RESTART_TWO_DURING_SNAPSHOT`, and its mutant of `Progress` in `MutationTest`.
+**Test.** The scenario `RESTART_TWO_DURING_SNAPSHOT`, and its mutants in `MutationTest`.

@@ -21,6 +21,7 @@ public final class Ballot {
   private final LogView log;
   private final AdmissionState admissionState;
   private final BooleanSupplier isLeaderDegraded;
+  private final BooleanSupplier isCopyingImage;
 
   public Ballot(
       ReplicaState state,
@@ -28,13 +29,15 @@ public final class Ballot {
       Messenger messenger,
       LogView log,
       AdmissionState admissionState,
-      BooleanSupplier isLeaderDegraded) {
+      BooleanSupplier isLeaderDegraded,
+      BooleanSupplier isCopyingImage) {
     this.state = state;
     this.leaderContact = leaderContact;
     this.messenger = messenger;
     this.log = log;
     this.admissionState = admissionState;
     this.isLeaderDegraded = isLeaderDegraded;
+    this.isCopyingImage = isCopyingImage;
   }
 
   /** Answers {@code request}, and returns whether it was granted. */
@@ -49,7 +52,12 @@ public final class Ballot {
       if (isLaterTerm && leaderContact.isStandby(candidate)) {
         leaderContact.confirmSilence();
       }
-      boolean granted = isLaterTerm && canSaveVote() && supportsElection(candidate, upToDate);
+      // A leader that needs this pre-vote could not commit before the copy ends. A recovery may.
+      boolean granted =
+          isLaterTerm
+              && canSaveVote()
+              && !isCopyingImage.getAsBoolean()
+              && supportsElection(candidate, upToDate);
       messenger.send(candidate, new Message.VoteResponse(true, request.term(), granted));
       return granted;
     }

@@ -196,6 +196,11 @@ public final class DataMember implements MemberBehavior {
   }
 
   @Override
+  public boolean isCopyingImage() {
+    return imageFetcher.isBusy();
+  }
+
+  @Override
   public boolean isLeaderDegraded() {
     return leaderHealth.isLeaderDegraded();
   }

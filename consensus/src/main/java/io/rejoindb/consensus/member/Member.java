@@ -109,7 +109,8 @@ public final class Member {
             shared.messenger(),
             log,
             admissionState,
-            behavior::isLeaderDegraded);
+            behavior::isLeaderDegraded,
+            behavior::isCopyingImage);
     fencing =
         new Fencing(
             state,

@@ -15,6 +15,10 @@ public interface MemberBehavior {
 
   default void onVoteGranted(Peer candidate, Message.VoteRequest request) {}
 
+  default boolean isCopyingImage() {
+    return false;
+  }
+
   default boolean isLeaderDegraded() {
     return false;
   }

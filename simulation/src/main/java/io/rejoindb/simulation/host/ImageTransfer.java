@@ -44,7 +44,12 @@ final class ImageTransfer {
     submitStep(() -> {
       source = RemoteImage.export(cluster, receiver, peer, includeLog);
       staging = volume.beginImport(source);
-      submitStep(this::copyNext);
+      long delay = receiver.getProcess().getImageDelay();
+      if (delay > 0) {
+        receiver.getProcess().schedule(delay, () -> submitStep(this::copyNext));
+      } else {
+        submitStep(this::copyNext);
+      }
     });
   }
 

@@ -38,6 +38,7 @@ public final class ReplicaProcess {
   private final List<Runnable> deferredActions = new ArrayList<>();
   private ExitCause crashCause = ExitCause.KILLED;
   private long verificationTime;
+  private long imageDelay;
   private boolean paused;
   private boolean diskHung;
   private long syncDelay;
@@ -178,6 +179,15 @@ public final class ReplicaProcess {
   }
 
   /** Sets what the process measures. It slows nothing by itself. */
+  /** Makes each image that this process fetches from now on take {@code delay} longer. */
+  public void setImageDelay(long delay) {
+    imageDelay = delay;
+  }
+
+  long getImageDelay() {
+    return imageDelay;
+  }
+
   public void setCpuWaitRatio(double ratio) {
     cpuWaitRatio = ratio;
   }

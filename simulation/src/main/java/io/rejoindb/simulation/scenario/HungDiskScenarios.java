@@ -3,7 +3,9 @@ package io.rejoindb.simulation.scenario;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.EventLoop;
 
 /** Traces in which a process answers but stores nothing, mostly because its disk hangs. */
 final class HungDiskScenarios {
@@ -59,12 +61,16 @@ final class HungDiskScenarios {
     script.setDisksHung("BCDEW", false);
   }
 
-  /** E is a voter that waits for a snapshot, and C and D restart. */
+  /** E is a voter that takes a minute to copy a snapshot, and C and D restart. */
   static void restartTwoDuringSnapshot(Script script) {
     script.withholdSnapshotsFrom("E");
-    script.cutPower("CD");
+    script.listProcesses("E").getFirst().setImageDelay(60 * EventLoop.SECOND);
+    script.heal();
+    script.requireEvent(ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED);
+    script.listProcesses("CD").forEach(process -> process.crash(ExitCause.KILLED));
     script.restart("CD");
     script.requireWrite();
+    script.cutPower("E");
   }
 
   private static void restartBesideHungDisk(Script script, String restarted, String hung) {

@@ -75,6 +75,7 @@ class MutationTest {
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.rejoin.Fencing, && successor.epoch() == own.epoch() + 1, ''",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.recovery.ForcedRecovery, isActive() && ancestor.equals(parentHistory), true",
     "RECOVER_BESIDE_BROKEN_LINK, consensus.recovery.Precedence, !better.report().awaitsMembers(), true",
+    "RESTART_TWO_DURING_SNAPSHOT, consensus.election.Ballot, && !isCopyingImage.getAsBoolean(), ''",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
