@@ -238,9 +238,11 @@ enum Mutation {
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,
-      new Patch("consensus.recovery.RecoveryConditions", "other.report().trustsWitness()", "true")),
+      new Patch("consensus.recovery.RecoveryConditions", "other.report().trustsWitness()", "true"),
+      setWitnessTrust(false)),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
+      setWitnessTrust(true),
       new Patch("consensus.recovery.RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
       new Patch(
           "consensus.recovery.RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
@@ -255,5 +257,11 @@ enum Mutation {
   Mutation(Scenario scenario, Patch... patches) {
     this.scenario = scenario;
     this.patches = List.of(patches);
+  }
+
+  /** Gives every random seed the setting under which a mutant has an effect. */
+  private static Patch setWitnessTrust(boolean trusted) {
+    return new Patch(
+        "simulation.run.RunPlan", "timing.witnessDelay() % 2 == 0", Boolean.toString(trusted));
   }
 }

@@ -71,7 +71,7 @@ class MutationTest {
     "HANG_ALL_FOLLOWERS, consensus.leader.StalledQuorum, membership.countSeats(this::hasWorkingProcess) >= Quorum.getSize(membership), true",
     "RESTART_TWO_DURING_SNAPSHOT, consensus.replication.Progress, && !needsSnapshot;, ;",
     "DECLARE_HUNG_VOTER_LOST, consensus.election.Ballot, && canSaveVote(), ''",
-    "DECLARE_HUNG_LEADER_LOST, consensus.recovery.Coordinator, found == null && state.isStorageStalled(), false",
+    "DECLARE_HUNG_LEADER_LOST, consensus.recovery.Coordinator, 'YIELDING, List.of(), \"the volume of', 'IN_PROGRESS, List.of(), \"the volume of'",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.rejoin.Fencing, && successor.epoch() == own.epoch() + 1, ''",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.recovery.ForcedRecovery, isActive() && ancestor.equals(parentHistory), true",
     "RECOVER_BESIDE_BROKEN_LINK, consensus.recovery.Precedence, !better.report().awaitsMembers(), true",
