@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +61,16 @@ class AddressBookTest {
     }
     Path file = writeAddresses("a db1:7000\nb db1:7000\nc db1:7003\nd db1:6997\ne db2:7001");
     assertThat(AddressFile.findPortOverlap(AddressFile.readAddresses(file))).isEmpty();
+  }
+
+  @Test
+  void listsOnlyTheDataMembersThatTheLayoutLacks() throws IOException {
+    Path file =
+        writeAddresses(
+            "orders-0-0 db1:7000\norders-0-3 db2:7000\norders-1-3 db3:7000\norders-witness-0 db4:7000");
+
+    assertThat(AddressBook.open(createConfig(""), file).listAddedMembers(new GroupId(0)))
+        .containsExactly(new MemberName("orders-0-3"));
   }
 
   @Test
