@@ -178,7 +178,6 @@ public final class ReplicaProcess {
     syncDelay = delay;
   }
 
-  /** Sets what the process measures. It slows nothing by itself. */
   /** Makes each image that this process fetches from now on take {@code delay} longer. */
   public void setImageDelay(long delay) {
     imageDelay = delay;
@@ -188,6 +187,7 @@ public final class ReplicaProcess {
     return imageDelay;
   }
 
+  /** Sets what the process measures. It slows nothing by itself. */
   public void setCpuWaitRatio(double ratio) {
     cpuWaitRatio = ratio;
   }
