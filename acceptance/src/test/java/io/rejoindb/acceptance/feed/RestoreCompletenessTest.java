@@ -248,6 +248,11 @@ class RestoreCompletenessTest {
     try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
       archiver.waitForOutput("Group 0: waiting for its clock to reach the time of the backup");
     }
+
+    // This is the state after a correction of the archiver's own clock.
+    editManifest("backup-000001", "(\"started_at\": \")[^\"]+", "$1" + Instant.now().plus(SKEW));
+    startArchiver();
+    assertThat(backups.resolve("backup-000002")).exists();
   }
 
   @Test

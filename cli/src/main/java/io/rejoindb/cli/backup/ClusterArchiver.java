@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,9 @@ public final class ClusterArchiver {
   private static final int MAX_BUSY_REQUEST_COUNT = 32;
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** A backup that is dated further ahead is replaced, because no time before that selects it. */
+  private static final Duration MAX_BACKUP_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private record Task(GroupArchiver archiver, Future<?> result) {}
 
@@ -171,7 +175,9 @@ public final class ClusterArchiver {
   private @Nullable GroupBackup findLatestBackup(GroupId group) {
     BackupManifest manifest = latestManifest;
     Set<GroupId> removedGroups = admin.getConfig().getLayout().changes().removedGroups();
-    if (manifest == null || !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
+    if (manifest == null
+        || manifest.startedAt().isAfter(Instant.now().plus(MAX_BACKUP_CLOCK_SKEW))
+        || !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
       return null;
     }
     return manifest.findGroup(group).filter(backup -> backup.ownership() != null).orElse(null);
