@@ -150,9 +150,14 @@ public final class AdminClient {
 
   /** Unlike {@link #observeGroups}, it works while the configuration lacks an added group. */
   public GroupView observeGroup(GroupId group) {
-    return new StatusCollector(config.getLayout(), gateway)
-        .observeGroups(List.of(group))
-        .getFirst();
+    return observeGroup(group, List.of());
+  }
+
+  /** Also asks {@code additionalNames}, which neither the layout nor the address file need list. */
+  public GroupView observeGroup(GroupId group, List<MemberName> additionalNames) {
+    var collector = new StatusCollector(config.getLayout(), gateway);
+    additionalNames.forEach(collector::includeName);
+    return collector.observeGroups(List.of(group)).getFirst();
   }
 
   /** Asks every process of {@code groups} for its status, concurrently. */

@@ -82,6 +82,11 @@ final class HttpGateway implements ProcessGateway {
   }
 
   @Override
+  public Optional<Address> findAddress(MemberName name) {
+    return addressBook.findAddress(name);
+  }
+
+  @Override
   public Observation observe(MemberName name, Address address) {
     var request = new HttpTransport.Request(Endpoints.STATUS, statusPassword, null, statusTimeout);
     try {

@@ -20,6 +20,9 @@ public interface ProcessGateway {
   /** Returns the configured address of every name that has one, as of now. */
   Map<MemberName, Address> readAddresses();
 
+  /** Returns the configured address of {@code name}, which a template gives for any name. */
+  Optional<Address> findAddress(MemberName name);
+
   /** Asks for a process's status. A failure is part of the result. */
   Observation observe(MemberName name, Address address);
 

@@ -32,7 +32,14 @@ final class StatusCollector {
   StatusCollector(ClusterLayout layout, ProcessGateway gateway) {
     this.layout = layout;
     this.gateway = gateway;
-    this.addresses = gateway.readAddresses();
+    this.addresses = new LinkedHashMap<>(gateway.readAddresses());
+  }
+
+  /** Makes this round also ask {@code name}, if an address is configured for it. */
+  void includeName(MemberName name) {
+    if (!addresses.containsKey(name)) {
+      gateway.findAddress(name).ifPresent(address -> addresses.put(name, address));
+    }
   }
 
   /**
@@ -40,13 +47,21 @@ final class StatusCollector {
    * that found another process than the seat's: the address file may be out of date.
    */
   List<GroupView> observeGroups(Collection<GroupId> groups) {
+    // Only a membership names the replacements whose addresses come from the template.
+    observeConfiguredAddresses(groups)
+        .forEach(view -> view.getSeats().forEach(seat -> includeName(seat.name())));
+    List<GroupView> views = observeConfiguredAddresses(groups);
+    observeTargets(views.stream().flatMap(view -> findSeatTargets(view).stream()));
+    return views.stream().map(this::addSeatObservations).toList();
+  }
+
+  private List<GroupView> observeConfiguredAddresses(Collection<GroupId> groups) {
     Map<GroupId, Set<MemberName>> namesByGroup = listNames(groups);
     observeTargets(namesByGroup.values().stream().flatMap(Set::stream).map(this::getTarget));
     List<GroupView> views = new ArrayList<>();
     namesByGroup.forEach((group, names) ->
         views.add(new GroupView(group, layout, names.stream().map(this::getObservation).toList())));
-    observeTargets(views.stream().flatMap(view -> findSeatTargets(view).stream()));
-    return views.stream().map(this::addSeatObservations).toList();
+    return views;
   }
 
   private Map<GroupId, Set<MemberName>> listNames(Collection<GroupId> groups) {

@@ -73,6 +73,7 @@ public final class FakeCluster implements ProcessGateway {
   private final ClusterLayout layout;
   private final Map<MemberName, Address> addresses;
   private final Map<GroupId, Map<MemberName, FakeProcess>> processesByGroup = new HashMap<>();
+  private final Map<MemberName, Address> templateAddresses = new HashMap<>();
   private final Map<GroupId, MemberName> leaders = new HashMap<>();
 
   /** Creates a configuration in {@code directory}, and running processes on empty volumes. */
@@ -191,6 +192,20 @@ public final class FakeCluster implements ProcessGateway {
     return addresses;
   }
 
+  /** Like an address template, it also resolves the names that {@link #readAddresses} lacks. */
+  @Override
+  public Optional<Address> findAddress(MemberName name) {
+    return Optional.ofNullable(addresses.getOrDefault(name, templateAddresses.get(name)));
+  }
+
+  /** Starts a process on an empty volume, whose address only the template gives. */
+  public FakeProcess startUnlistedProcess(MemberName name) {
+    FakeProcess process = new FakeProcess(name, MemberKind.DATA, new Address(name + ".db", 7000));
+    templateAddresses.put(name, process.address);
+    processesByGroup.get(client.getGroupOf(name)).put(name, process);
+    return process;
+  }
+
   @Override
   public synchronized Observation observe(MemberName name, Address address) {
     onObserve.accept(name);
@@ -268,6 +283,11 @@ public final class FakeCluster implements ProcessGateway {
               process.history.advanceToEpoch(process.history.epoch() + 1, new Random(1));
         }
         leaders.put(group, name);
+      }
+      case AdminAction.ReplaceMember(var oldName, var newName) -> {
+        process.membership =
+            process.membership.replaceSeat(oldName, Seat.createAbsent(newName, MemberKind.DATA));
+        admit(group, newName, Role.VOTER);
       }
       case AdminAction.UpdateGroup update ->
           process.configuration =

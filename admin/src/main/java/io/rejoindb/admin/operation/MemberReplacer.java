@@ -31,7 +31,7 @@ public final class MemberReplacer {
           "the new name must be another name of group " + group + ", but is " + newName);
     }
     while (true) {
-      GroupView view = client.observeGroup(group);
+      GroupView view = client.observeGroup(group, List.of(newName));
       GroupStatus status = GroupAnalysis.analyze(view);
       boolean hasOldSeat = status.findMember(oldName).isPresent();
       boolean hasNewSeat = status.findMember(newName).isPresent();

@@ -1,0 +1,46 @@
+package io.rejoindb.admin.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberReplacerTest {
+  private static final GroupId GROUP = new GroupId(0);
+  private static final MemberName OLD_NAME = new MemberName("orders-0-2");
+  private static final MemberName NEW_NAME = new MemberName("orders-0-5");
+
+  @TempDir Path directory;
+
+  @Test
+  void findsANewProcessThroughTheAddressTemplate() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.startUnlistedProcess(NEW_NAME);
+
+    new MemberReplacer(cluster.client)
+        .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
+
+    assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(NEW_NAME)).isTrue();
+  }
+
+  @Test
+  void observesAnAbsentSeatThroughTheAddressTemplate() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    FakeProcess replacement = cluster.startUnlistedProcess(NEW_NAME);
+    FakeProcess leader = cluster.getProcess("orders-0-0");
+    leader.membership =
+        leader.membership.replaceSeat(OLD_NAME, Seat.createAbsent(NEW_NAME, MemberKind.DATA));
+
+    assertThat(cluster.client.observeGroup(GROUP).getObservation(NEW_NAME).address())
+        .isEqualTo(replacement.address);
+  }
+}
