@@ -142,6 +142,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     if (remoteDimensions != null && !remoteDimensions.equals(credentials.getDimensions())) {
       throw new HandshakeException(Rejection.OTHER_LAYOUT);
     }
+    // Before version 3, a dialing process presented no certificate.
+    if (remote.hello().maxProtocol().isAtLeast(PeerProtocol.V3)
+        && !remote.hello().purpose().isUsedByTools()
+        && security.isPeerCertificateMissing(context.channel())) {
+      throw new HandshakeException(Rejection.MISSING_CERTIFICATE);
+    }
     if (!initiator) {
       send(context, computeProofs(context, false, local, remote).firstEntry().getValue());
     }

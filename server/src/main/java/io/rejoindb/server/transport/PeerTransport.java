@@ -186,7 +186,7 @@ public final class PeerTransport implements PeerConnector {
     }
     unauthenticatedChannels.add(channel);
     Handshake handshake = new Handshake(credentials, security, null);
-    security.secureInbound(channel);
+    security.secureInboundPeer(channel);
     startHandshake(channel, handshake);
     handshake.getCompletion().whenComplete((result, _) -> dispatchChannel(channel, result));
   }

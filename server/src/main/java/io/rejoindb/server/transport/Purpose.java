@@ -26,6 +26,11 @@ public enum Purpose {
     this.maxFrameLength = maxFrameLength;
   }
 
+  /** Returns whether {@code backup} or {@code archive}, which have no certificate, dial for it. */
+  boolean isUsedByTools() {
+    return this == IMAGE || this == LOG;
+  }
+
   /** Returns the length above which a received frame closes the connection. */
   public int getMaxFrameLength() {
     return maxFrameLength;

@@ -11,7 +11,10 @@ public enum Rejection {
   OTHER_MEMBER("the address belongs to a process of another member"),
   SAME_PROCESS("the address belongs to this process"),
   INVALID_PROOF("the two processes have different cluster secrets"),
-  OTHER_LAYOUT("the two processes have different values under [cluster] in cluster.toml");
+  OTHER_LAYOUT("the two processes have different values under [cluster] in cluster.toml"),
+
+  /** Sent only to a peer with protocol version 3 or later. */
+  MISSING_CERTIFICATE("the dialing process presented no TLS certificate");
 
   private final String description;
 

@@ -3,6 +3,7 @@ package io.rejoindb.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -28,9 +29,17 @@ import javax.net.ssl.SSLException;
 /**
  * The TLS contexts of one validated set of PEM files.
  *
+ * @param server for the client and HTTP ports, which ask for no certificate
+ * @param peerServer checks the certificate that a dialing peer presents
+ * @param client presents this process's certificate
  * @param expiryTime when the first certificate of the chain, including its authority, expires
  */
-record TlsContexts(PemContents contents, SslContext server, SslContext client, Instant expiryTime) {
+record TlsContexts(
+    PemContents contents,
+    SslContext server,
+    SslContext peerServer,
+    SslContext client,
+    Instant expiryTime) {
   record PemContents(String certificate, String privateKey, String authorities) {
     static PemContents read(TlsFiles files) {
       return new PemContents(
@@ -62,7 +71,13 @@ record TlsContexts(PemContents contents, SslContext server, SslContext client, I
       return new TlsContexts(
           contents,
           server,
-          createClientContext(authorities),
+          configureServer(contents)
+              .clientAuth(ClientAuth.OPTIONAL)
+              .trustManager(new PeerTrustManager(authorities))
+              .build(),
+          configureClient(authorities)
+              .keyManager(openStream(contents.certificate()), openStream(contents.privateKey()))
+              .build(),
           getExpiryTime(chain, validAuthorities));
     } catch (SSLException | CertificateException e) {
       throw new TemporaryConfigException(
@@ -82,11 +97,7 @@ record TlsContexts(PemContents contents, SslContext server, SslContext client, I
 
   private static SslContext createServerContext(PemContents contents, TlsFiles files) {
     try {
-      return SslContextBuilder.forServer(
-              openStream(contents.certificate()), openStream(contents.privateKey()))
-          .sslProvider(SslProvider.JDK)
-          .protocols("TLSv1.3", "TLSv1.2")
-          .build();
+      return configureServer(contents).build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new TemporaryConfigException(
           "%s or %s is invalid: %s"
@@ -95,13 +106,24 @@ record TlsContexts(PemContents contents, SslContext server, SslContext client, I
     }
   }
 
+  private static SslContextBuilder configureServer(PemContents contents) {
+    return SslContextBuilder.forServer(
+            openStream(contents.certificate()), openStream(contents.privateKey()))
+        .sslProvider(SslProvider.JDK)
+        .protocols("TLSv1.3", "TLSv1.2");
+  }
+
+  /** Returns a context that presents no certificate. */
   static SslContext createClientContext(List<X509Certificate> authorities) throws SSLException {
+    return configureClient(authorities).build();
+  }
+
+  private static SslContextBuilder configureClient(List<X509Certificate> authorities) {
     return SslContextBuilder.forClient()
         .sslProvider(SslProvider.JDK)
         .protocols("TLSv1.3")
         .trustManager(authorities)
-        .endpointIdentificationAlgorithm(null)
-        .build();
+        .endpointIdentificationAlgorithm(null);
   }
 
   /** Returns the chain that the client has accepted. */

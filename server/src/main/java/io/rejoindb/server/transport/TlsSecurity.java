@@ -12,11 +12,12 @@ import java.time.Instant;
 import java.util.Optional;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * TLS from PEM files that may be replaced at any time. Thread-safe.
  *
- * <p>A dialing peer checks that the certificate chains to a trusted authority, but not its host
+ * <p>Each peer checks that the other's certificate chains to a trusted authority, but not its host
  * name, because addresses change and prove nothing. The handshake authenticates both ends, and its
  * proofs cover the TLS session, so that another holder of a trusted certificate cannot relay them.
  */
@@ -58,6 +59,25 @@ public final class TlsSecurity implements TransportSecurity {
 
   SslContext getServerContext() {
     return contexts.server();
+  }
+
+  SslContext getPeerServerContext() {
+    return contexts.peerServer();
+  }
+
+  @Override
+  public void secureInboundPeer(Channel channel) {
+    channel.pipeline().addFirst(contexts.peerServer().newHandler(channel.alloc()));
+  }
+
+  @Override
+  public boolean isPeerCertificateMissing(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    try {
+      return handler != null && handler.engine().getSession().getPeerCertificates().length == 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return true;
+    }
   }
 
   @Override

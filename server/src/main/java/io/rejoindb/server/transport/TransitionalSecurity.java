@@ -20,6 +20,16 @@ record TransitionalSecurity(TlsSecurity tls, TransportSecurity outbound)
   }
 
   @Override
+  public void secureInboundPeer(Channel channel) {
+    channel.pipeline().addFirst(new OptionalSslHandler(tls.getPeerServerContext()));
+  }
+
+  @Override
+  public boolean isPeerCertificateMissing(Channel channel) {
+    return tls.isPeerCertificateMissing(channel);
+  }
+
+  @Override
   public void secureOutbound(Channel channel) {
     outbound.secureOutbound(channel);
   }

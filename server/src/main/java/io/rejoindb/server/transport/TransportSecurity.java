@@ -27,6 +27,16 @@ public interface TransportSecurity {
   /** Puts the server side of the encryption first in the pipeline of a new inbound channel. */
   default void secureInbound(Channel channel) {}
 
+  /** Like {@link #secureInbound}, for the peer port, where the other end may have a certificate. */
+  default void secureInboundPeer(Channel channel) {
+    secureInbound(channel);
+  }
+
+  /** Returns whether {@code channel} is encrypted and its other end presented no certificate. */
+  default boolean isPeerCertificateMissing(Channel channel) {
+    return false;
+  }
+
   /** Puts the client side of the encryption first in the pipeline of a new outbound channel. */
   default void secureOutbound(Channel channel) {}
 

@@ -96,6 +96,40 @@ class TlsSecurityTest {
 
     assertThat(security.reload()).isTrue();
     try (TestProcess initiator = startInitiator(TlsSecurity.createOutboundOnly(renewed))) {
+      assertThat(connectAsTool(initiator).isActive()).isTrue();
+    }
+  }
+
+  @Test
+  void refusesADialingPeerUntilItsAuthorityIsTrusted() throws Exception {
+    TlsFiles other = TestCertificates.writeFiles(directory.resolve("other"));
+    Files.write(other.caFile(), Files.readAllBytes(files.caFile()), APPEND);
+    try (TestProcess initiator = startInitiator(new TlsSecurity(other))) {
+      assertThatThrownBy(() -> connect(initiator)).hasCauseInstanceOf(Exception.class);
+      assertThat(firstAccepted).isNotDone();
+
+      Files.copy(other.caFile(), files.caFile(), REPLACE_EXISTING);
+      security.reload();
+
+      assertThat(connect(initiator).isActive()).isTrue();
+    }
+  }
+
+  @Test
+  void acceptsADialerWithoutACertificateOnlyForBackupsAndArchives() throws Exception {
+    try (TestProcess initiator = startInitiator(TlsSecurity.createOutboundOnly(files))) {
+      assertThatThrownBy(() -> connect(initiator)).hasMessageContaining("no TLS certificate");
+      assertThat(connectAsTool(initiator).isActive()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-keyalg EC", "-keyalg RSA -keysize 2048"})
+  void acceptsADialingPeerWhoseCertificateIsOnlyForServers(String keyOptions) throws Exception {
+    TestCertificates.writeChain(
+        directory, "-keyalg EC", "-keyalg EC", keyOptions + " -ext eku=serverAuth");
+    security.reload();
+    try (TestProcess initiator = startInitiator(security)) {
       assertThat(connect(initiator).isActive()).isTrue();
     }
   }
@@ -169,6 +203,14 @@ class TlsSecurityTest {
 
   private static TestProcess startInitiator(TransportSecurity initiatorSecurity) {
     return TestProcess.start(Options.createDefault("b").withSecurity(initiatorSecurity));
+  }
+
+  private Channel connectAsTool(TestProcess initiator) throws Exception {
+    acceptor.getTransport().accept(Purpose.LOG, _ -> {});
+    return initiator
+        .getTransport()
+        .connect(Purpose.LOG, acceptor.getInfo().name(), acceptor.getInfo().address())
+        .get();
   }
 
   private Channel connect(TestProcess initiator) throws Exception {
