@@ -8,18 +8,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The configured address of each name: from the address file, else from the DNS template. Hosts are
  * not resolved. Thread-safe; only opening and reloading touch the disk.
  */
-public final class AddressBook {
+public final class AddressBook implements MemberDirectory {
   private static final String NAME_PLACEHOLDER = "{name}";
 
   private record FileVersion(@Nullable Object fileKey, FileTime modifiedTime, long size) {}
@@ -32,6 +35,8 @@ public final class AddressBook {
 
   /** Includes the names that the file no longer lists, because it may be incompletely written. */
   private final Map<MemberName, Address> lastListedAddresses = new ConcurrentHashMap<>();
+
+  private final Map<GroupId, Set<MemberName>> replacementNames = new ConcurrentHashMap<>();
 
   private @Nullable FileVersion loadedVersion;
   private @Nullable FileVersion loadedChangesVersion;
@@ -75,6 +80,26 @@ public final class AddressBook {
     return file != null;
   }
 
+  /** Adds those of {@code names} that are not in the layout to {@link #listReplacementNames}. */
+  public void addReplacementNames(Collection<MemberName> names) {
+    for (MemberName name : names) {
+      layout
+          .parseGroup(name)
+          .filter(group -> !layout.getMembers(group).contains(name))
+          .ifPresent(group ->
+              replacementNames
+                  .computeIfAbsent(group, _ -> new ConcurrentSkipListSet<>())
+                  .add(name));
+    }
+  }
+
+  /** Includes every name that the file has listed since this book was opened. */
+  @Override
+  public List<MemberName> listReplacementNames(GroupId group) {
+    return List.copyOf(replacementNames.getOrDefault(group, Set.of()));
+  }
+
+  @Override
   public Optional<Address> findAddress(MemberName name) {
     if (template.isEmpty()) {
       return Optional.ofNullable(lastListedAddresses.get(name));
@@ -120,6 +145,7 @@ public final class AddressBook {
     Map<MemberName, Address> previousAddresses = listedAddresses;
     listedAddresses = AddressFile.readAddresses(file);
     lastListedAddresses.putAll(listedAddresses);
+    addReplacementNames(listedAddresses.keySet());
     loadedVersion = version;
     return !listedAddresses.equals(previousAddresses);
   }

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,19 @@ class AddressBookTest {
         .hasSize(3)
         .containsEntry(FIRST, new Address("db1", 7100))
         .containsEntry(SECOND, new Address("orders-0-1.db", 7000));
+  }
+
+  @Test
+  void listsTheReplacementNamesOfTheFileAndTheAddedOnes() throws IOException {
+    AddressBook book =
+        AddressBook.open(
+            createConfig(""), writeAddresses("orders-0-0 db1:7000\norders-0-4 db2:7000\n"));
+    book.addReplacementNames(
+        List.of(SECOND, new MemberName("orders-0-3"), new MemberName("orders-1-3")));
+
+    assertThat(book.listReplacementNames(new GroupId(0)))
+        .extracting(MemberName::value)
+        .containsExactly("orders-0-3", "orders-0-4");
   }
 
   private ClusterConfig createConfig(String template) throws IOException {

@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 public interface OutsideWatermarks {
   /**
    * Asks some of them. {@code onFetched} runs once, as soon as all have answered or failed, and
-   * within {@code timeout} with the answers so far.
+   * within {@code timeout} with the answers so far. Only in the first seconds of a process, which
+   * may not have found them yet, can it take longer; a round that times out meanwhile is repeated.
    */
   void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched);
 }

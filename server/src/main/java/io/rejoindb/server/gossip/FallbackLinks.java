@@ -1,9 +1,8 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.MemberAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,14 +50,19 @@ final class FallbackLinks {
 
   private void dialRandomReplica() {
     ClusterLayout layout = topology.getLayout();
-    MemberName name =
-        topology.getMemberName(
-            new GroupId(random.nextInt(layout.getGroupIdLimit())),
-            random.nextInt(layout.groupSize()));
-    List<Address> addresses = topology.getCandidateAddresses(name);
-    if (!addresses.isEmpty() && !name.equals(topology.getSelf().name())) {
+    List<MemberAddress> candidates =
+        topology
+            .listSeatCandidates(
+                new Neighbors.Position(
+                    new GroupId(random.nextInt(layout.getGroupIdLimit())),
+                    random.nextInt(layout.groupSize())))
+            .stream()
+            .filter(candidate -> !candidate.name().equals(topology.getSelf().name()))
+            .toList();
+    if (!candidates.isEmpty()) {
+      MemberAddress target = candidates.get(random.nextInt(candidates.size()));
       pendingAttemptCount++;
-      host.connect(name, addresses.get(random.nextInt(addresses.size())), this::finishAttempt);
+      host.connect(target.name(), target.address(), this::finishAttempt);
     }
   }
 

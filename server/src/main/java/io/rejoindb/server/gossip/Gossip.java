@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link GossipAgent} of a replica process on its core thread, peer port and volume. */
 public final class Gossip implements OutsideWatermarks {
+  private final Topology topology;
   private final ClusterDimensions dimensions;
   private final Consumer<ConfigException> mismatchHandler;
   private final PeerConnector connector;
@@ -51,6 +52,7 @@ public final class Gossip implements OutsideWatermarks {
       EventLoop coreLoop,
       Supplier<@Nullable ReplicaStatus> statusSupplier,
       Consumer<ConfigException> mismatchHandler) {
+    this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
     this.mismatchHandler = mismatchHandler;
     this.connector = connector;
@@ -65,8 +67,24 @@ public final class Gossip implements OutsideWatermarks {
 
   /** Accepts and dials neighbors. Any thread may call it. */
   public void start() {
-    connector.accept(Purpose.GOSSIP, channel -> agent.acceptLink(createLink(channel)));
+    connector.accept(
+        Purpose.GOSSIP,
+        channel -> {
+          connector.findChannelRemote(channel).ifPresent(topology::recordInboundPeer);
+          agent.acceptLink(createLink(channel));
+        });
     coreLoop.execute(agent::start);
+  }
+
+  /**
+   * Reads the watermarks on {@code disk}, a volume of this cluster, and returns the member names
+   * that it has stored. It precedes {@link #start}, so that no coordinator gets an empty answer
+   * while the volume is being opened. It blocks, and writes nothing.
+   */
+  public List<MemberName> readVolume(Disk disk) {
+    List<GroupWatermark> stored = new WatermarkFile(disk, dimensions.groupCount()).read();
+    coreLoop.execute(() -> agent.getWatermarkStore().addStored(stored));
+    return MemberNameStore.readNames(disk);
   }
 
   /**
@@ -79,6 +97,10 @@ public final class Gossip implements OutsideWatermarks {
         .thenAcceptAsync(
             stored ->
                 agent.getWatermarkStore().attachFile(file, stored, blockingExecutor, coreLoop),
+            coreLoop);
+    CompletableFuture.supplyAsync(() -> MemberNameStore.readNames(disk), blockingExecutor)
+        .thenAcceptAsync(
+            names -> agent.getMemberNameStore().attachDisk(disk, names, blockingExecutor),
             coreLoop);
   }
 
@@ -143,7 +165,12 @@ public final class Gossip implements OutsideWatermarks {
    */
   public CompletableFuture<?> close() {
     return CompletableFuture.runAsync(agent::close, coreLoop)
-        .thenComposeAsync(_ -> agent.getWatermarkStore().saveChanges(), coreLoop);
+        .thenComposeAsync(
+            _ ->
+                CompletableFuture.allOf(
+                    agent.getWatermarkStore().saveChanges(),
+                    agent.getMemberNameStore().saveChanges()),
+            coreLoop);
   }
 
   private GossipLink createLink(Channel channel) {

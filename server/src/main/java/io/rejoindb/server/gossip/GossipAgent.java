@@ -33,6 +33,9 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Lets the first link deliver the views, which would otherwise arrive once on every link. */
   private static final long DIAL_INTERVAL_MILLIS = 100;
 
+  /** Over twice the interval at which a running neighbor redials a process that was down. */
+  private static final Duration STARTUP_PERIOD = Duration.ofSeconds(5);
+
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
   private static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
@@ -44,12 +47,14 @@ public final class GossipAgent implements OutsideWatermarks {
   private final ViewFlood flood;
   private final WatermarkStore watermarkStore = new WatermarkStore();
 
+  private final MemberNameStore memberNameStore;
   private final FallbackLinks fallbackLinks;
 
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
   private @Nullable ClusterLayout neighborLayout;
   private long tickCount;
+  private boolean isStarting;
   private boolean isClosed;
 
   public GossipAgent(
@@ -63,11 +68,14 @@ public final class GossipAgent implements OutsideWatermarks {
     this.statusSupplier = statusSupplier;
     this.flood = new ViewFlood(topology, host);
 
+    this.memberNameStore = new MemberNameStore(topology);
     this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
   }
 
   /** Dials the neighbors. */
   public void start() {
+    isStarting = true;
+    host.schedule(STARTUP_PERIOD, () -> isStarting = false);
     updateNeighbors();
     host.schedule(TICK_INTERVAL, this::runTick);
   }
@@ -114,7 +122,7 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
-    new WatermarkFetch(topology, host, onFetched).start(timeout);
+    new WatermarkFetch(topology, host, () -> isStarting, onFetched).start(timeout);
   }
 
   /** Reports the last commit position, and closes all links. */
@@ -128,6 +136,10 @@ public final class GossipAgent implements OutsideWatermarks {
 
   WatermarkStore getWatermarkStore() {
     return watermarkStore;
+  }
+
+  MemberNameStore getMemberNameStore() {
+    return memberNameStore;
   }
 
   private void openLink(GossipLink link) {
@@ -154,6 +166,7 @@ public final class GossipAgent implements OutsideWatermarks {
       return;
     }
     host.schedule(TICK_INTERVAL, this::runTick);
+    outboundLinks.forEach(OutboundLink::checkSeatHolder);
     publishStatus();
     if (outboundLinks.stream().anyMatch(OutboundLink::isConnected)) {
       fallbackLinks.closeLinks();
@@ -161,6 +174,7 @@ public final class GossipAgent implements OutsideWatermarks {
       fallbackLinks.openLinks();
     }
     updateNeighbors();
+    memberNameStore.saveChanges();
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();

@@ -1,6 +1,6 @@
 package io.rejoindb.server.gossip;
 
-import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
 import java.time.Duration;
@@ -21,6 +21,8 @@ final class OutboundLink {
   private @Nullable GossipLink link;
   private @Nullable GroupWatermark reportedWatermark;
   private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private @Nullable MemberName dialedName;
+  private int candidateCount = 1;
   private int attemptCount;
   private boolean isStopped;
 
@@ -36,17 +38,29 @@ final class OutboundLink {
   }
 
   void connect() {
-    MemberName name = topology.getMemberName(neighbor.group(), neighbor.seatIndex());
-    if (isStopped || name.equals(topology.getSelf().name())) {
+    MemberName self = topology.getSelf().name();
+    if (isStopped || topology.listSeatNames(neighbor).equals(List.of(self))) {
       return;
     }
-    List<Address> addresses = topology.getCandidateAddresses(name);
-    if (addresses.isEmpty()) {
+    List<MemberAddress> candidates =
+        topology.listSeatCandidates(neighbor).stream()
+            .filter(candidate -> !candidate.name().equals(self))
+            .toList();
+    candidateCount = Math.max(1, candidates.size());
+    if (candidates.isEmpty()) {
       scheduleRetry();
       return;
     }
-    Address address = addresses.get(Math.floorMod(attemptCount++, addresses.size()));
-    host.connect(name, address, this::finishAttempt);
+    MemberAddress target = candidates.get(Math.floorMod(attemptCount++, candidateCount));
+    dialedName = target.name();
+    host.connect(target.name(), target.address(), this::finishAttempt);
+  }
+
+  /** Redials if a view has given the seat to another name, which coordinators will then ask. */
+  void checkSeatHolder() {
+    if (link != null && !topology.listSeatNames(neighbor).contains(dialedName)) {
+      link.close();
+    }
   }
 
   /** Sends {@code watermark} unless the current connection has carried it already. */
@@ -85,7 +99,8 @@ final class OutboundLink {
   private void scheduleRetry() {
     link = null;
     if (!isStopped) {
-      host.schedule(Duration.ofMillis(retryDelayMillis), this::connect);
+      // Each candidate is dialed once per retryDelayMillis.
+      host.schedule(Duration.ofMillis(retryDelayMillis / candidateCount), this::connect);
       retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
     }
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.gossip;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMap;
 import io.rejoindb.config.SlotOwnership;
@@ -22,7 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +35,10 @@ public final class Topology {
 
   private final MemberAddress self;
   private final GroupId ownGroup;
-  private final Function<MemberName, Optional<Address>> configuredAddresses;
+  private final MemberDirectory configuredAddresses;
 
   private final Map<MemberName, Long> replacementNanosByLeader = new ConcurrentHashMap<>();
+  private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
 
@@ -69,7 +70,7 @@ public final class Topology {
       ClusterLayout layout,
       MemberName name,
       Address advertisedAddress,
-      Function<MemberName, Optional<Address>> configuredAddresses) {
+      MemberDirectory configuredAddresses) {
     this.layout = layout;
     this.self = new MemberAddress(name, advertisedAddress);
     this.ownGroup =
@@ -265,19 +266,50 @@ public final class Topology {
         .map(MemberAddress::address);
   }
 
-  /** Returns the distinct published and configured addresses of {@code name}. */
+  /** Records the advertised address of a replica that has dialed this one. */
+  void recordInboundPeer(MemberAddress peer) {
+    inboundAddresses.put(peer.name(), peer.address());
+  }
+
+  /**
+   * Returns the distinct addresses of {@code name}: the published one, or else the one that it
+   * advertised on an inbound link, and the configured one.
+   */
   List<Address> getCandidateAddresses(MemberName name) {
-    return Stream.concat(findAddress(name).stream(), configuredAddresses.apply(name).stream())
+    Optional<Address> published = findAddress(name);
+    return Stream.of(
+            published,
+            configuredAddresses.findAddress(name),
+            Optional.ofNullable(published.isEmpty() ? inboundAddresses.get(name) : null))
+        .flatMap(Optional::stream)
         .distinct()
         .toList();
   }
 
-  /** Returns the member that holds a seat of {@code group}, which may have replaced another. */
-  MemberName getMemberName(GroupId group, int seatIndex) {
+  /** Returns every address of every name that may hold {@code seat}. */
+  List<MemberAddress> listSeatCandidates(Neighbors.Position seat) {
+    return listSeatNames(seat).stream()
+        .flatMap(name ->
+            getCandidateAddresses(name).stream().map(address -> new MemberAddress(name, address)))
+        .toList();
+  }
+
+  /** Returns the holder of {@code seat}. Without a view, any replacement in its group may be. */
+  List<MemberName> listSeatNames(Neighbors.Position seat) {
+    GroupId group = seat.group();
     GroupView view = findView(group);
-    return view != null && view.members().size() == layout.groupSize()
-        ? view.members().get(seatIndex).name()
-        : layout.getMemberName(group, seatIndex);
+    if (view != null && view.members().size() == layout.groupSize()) {
+      return List.of(view.members().get(seat.seatIndex()).name());
+    }
+    List<MemberName> names = new ArrayList<>();
+    names.add(layout.getMemberName(group, seat.seatIndex()));
+    names.addAll(configuredAddresses.listReplacementNames(group));
+    inboundAddresses.keySet().stream()
+        .filter(name -> layout.parseGroup(name).equals(Optional.of(group)))
+        .filter(name -> !layout.getMembers(group).contains(name))
+        .sorted()
+        .forEach(names::add);
+    return names.stream().distinct().toList();
   }
 
   public @Nullable GroupView findView(GroupId group) {
@@ -361,10 +393,12 @@ public final class Topology {
   }
 
   private List<MemberAddress> getConfiguredMembers(GroupId group) {
-    return layout.getMembers(group).stream()
+    return Stream.concat(
+            layout.getMembers(group).stream(),
+            configuredAddresses.listReplacementNames(group).stream())
         .flatMap(name ->
             configuredAddresses
-                .apply(name)
+                .findAddress(name)
                 .map(address -> new MemberAddress(name, address))
                 .stream())
         .toList();

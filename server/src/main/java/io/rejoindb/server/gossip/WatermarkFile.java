@@ -4,16 +4,10 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFile;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The watermarks of other groups on this replica's volume: a format version, the watermarks and a
@@ -25,7 +19,6 @@ final class WatermarkFile {
   /** Separate, because the groups in the other file are evidence of the initial group count. */
   private static final String ADDED_GROUPS_FILE_NAME = "watermarks-added";
 
-  private static final Logger LOG = LoggerFactory.getLogger(WatermarkFile.class);
   private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
   private static final int FORMAT_VERSION = 1;
 
@@ -48,15 +41,7 @@ final class WatermarkFile {
   }
 
   private List<GroupWatermark> readFile(String fileName) {
-    try {
-      byte[] contents = disk.readAllBytes(fileName);
-      return Decoder.decode(ByteBuffer.wrap(contents), WatermarkFile::readContents);
-    } catch (NoSuchFileException e) {
-      return List.of();
-    } catch (IOException | MalformedDataException e) {
-      LOG.warn("ignoring the file {}: {}", fileName, e.getMessage());
-      return List.of();
-    }
+    return HintFiles.readList(disk, fileName, WatermarkFile::readContents);
   }
 
   /** Replaces the file atomically, and returns whether that succeeded. */
@@ -70,19 +55,11 @@ final class WatermarkFile {
   }
 
   private boolean writeFile(String fileName, List<GroupWatermark> watermarks) {
-    try {
-      disk.delete(TEMPORARY_FILE_NAME);
-      try (DiskFile file = disk.open(TEMPORARY_FILE_NAME, Disk.OpenMode.WRITE)) {
-        file.write(ByteBuffer.wrap(Encoder.encode(watermarks, WatermarkFile::writeContents)), 0);
-        file.sync();
-      }
-      disk.rename(TEMPORARY_FILE_NAME, fileName);
-      disk.syncDirectory(Disk.ROOT);
-      return true;
-    } catch (IOException e) {
-      LOG.warn("cannot write the file {}: {}", fileName, e.getMessage());
-      return false;
-    }
+    return HintFiles.replaceFile(
+        disk,
+        fileName,
+        TEMPORARY_FILE_NAME,
+        Encoder.encode(watermarks, WatermarkFile::writeContents));
   }
 
   private static void writeContents(Encoder out, List<GroupWatermark> watermarks) {

@@ -22,8 +22,13 @@ final class WatermarkStore {
       List<GroupWatermark> storedWatermarks,
       Executor blockingExecutor,
       Executor coreExecutor) {
-    table.raiseAll(storedWatermarks);
+    addStored(storedWatermarks);
     storage = new Storage(file, blockingExecutor, coreExecutor);
+  }
+
+  /** Adds watermarks that were read from a volume, and so need no saving. */
+  void addStored(List<GroupWatermark> storedWatermarks) {
+    table.raiseAll(storedWatermarks);
   }
 
   void raiseAll(List<GroupWatermark> watermarks) {

@@ -52,6 +52,7 @@ import io.rejoindb.server.volume.VolumeVerifier;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,10 +101,7 @@ final class DataMember implements Member {
     node.setRecordService(records);
     topology =
         new Topology(
-            node.getConfig().getLayout(),
-            node.getName(),
-            node.getAddress(),
-            node.getAddressBook()::findAddress);
+            node.getConfig().getLayout(), node.getName(), node.getAddress(), node.getAddressBook());
     spreadCache = new LeaderSpreadCache(topology);
     gossip =
         new Gossip(
@@ -148,6 +146,23 @@ final class DataMember implements Member {
     return List.of(
         new PortListener(
             addresses.getSocketAddress(addresses.listenAddress().port()), frontend::bind));
+  }
+
+  @Override
+  public void onVolumeLocked(LocalDisk disk) {
+    if (isVolumeOfCluster(disk)) {
+      node.getAddressBook().addReplacementNames(gossip.readVolume(disk));
+    }
+  }
+
+  private boolean isVolumeOfCluster(LocalDisk disk) {
+    try {
+      IdentityFiles files = IdentityFiles.read(disk);
+      return files != null
+          && files.getIdentity().owner().cluster().equals(node.getConfig().getClusterId());
+    } catch (IOException _) {
+      return false; // Opening the volume reports the cause.
+    }
   }
 
   @Override

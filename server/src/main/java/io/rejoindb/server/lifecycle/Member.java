@@ -26,6 +26,9 @@ interface Member extends MetricSources {
     return List.of();
   }
 
+  /** Called before each attempt to bind the ports and open the volume, which may yet be refused. */
+  default void onVolumeLocked(LocalDisk disk) {}
+
   /** Called once, when the required ports have been bound. */
   default void onPortsBound() {}
 

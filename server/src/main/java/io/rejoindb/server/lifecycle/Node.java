@@ -109,7 +109,7 @@ final class Node implements NodeHandle {
             eventLoop,
             transport,
             config.getLayout(),
-            addressBook::findAddress,
+            addressBook,
             problem -> eventLog.logEvent(null, LifecycleEvent.PEER_REJECTED, problem));
     coreHost =
         new CoreHost(

@@ -137,6 +137,7 @@ final class Supervisor {
     String refusalReason;
     VolumeOwner owner = null;
     try (LocalDisk disk = LocalDisk.lock(directory)) {
+      member.onVolumeLocked(disk);
       if (!listeners.bindRequiredPorts()) {
         return RETRY_INTERVAL;
       }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.network;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -15,18 +16,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Combines the configured addresses, those in memberships and those learned from peers. */
 final class AddressSources {
   static final int MAX_LEARNED_ADDRESS_COUNT = 4;
 
   private final ClusterLayout layout;
-  private final Function<MemberName, Optional<Address>> configuredAddresses;
+  private final MemberDirectory configuredAddresses;
   private final Map<MemberName, SequencedSet<Address>> learnedAddresses = new HashMap<>();
 
-  AddressSources(
-      ClusterLayout layout, Function<MemberName, Optional<Address>> configuredAddresses) {
+  AddressSources(ClusterLayout layout, MemberDirectory configuredAddresses) {
     this.layout = layout;
     this.configuredAddresses = configuredAddresses;
   }
@@ -49,7 +48,8 @@ final class AddressSources {
 
   /**
    * Returns every address of every member of the endpoints' groups. That includes this process's
-   * own name, at whose earlier address a predecessor may still run.
+   * own name, at whose earlier address a predecessor may still run. Without a membership, any name
+   * of the group may be a member's.
    */
   Set<MemberAddress> collectAddresses(Collection<CoreEndpoint> endpoints) {
     Set<MemberName> names = new HashSet<>();
@@ -60,6 +60,10 @@ final class AddressSources {
         GroupId group = endpoint.getCore().group();
         names.addAll(layout.getMembers(group));
         names.addAll(layout.getWitnesses(group));
+        names.addAll(configuredAddresses.listReplacementNames(group));
+        learnedAddresses.keySet().stream()
+            .filter(name -> layout.parseGroup(name).equals(Optional.of(group)))
+            .forEach(names::add);
         continue;
       }
       for (Seat seat : membership.seats()) {
@@ -72,7 +76,7 @@ final class AddressSources {
     learnedAddresses.keySet().retainAll(names);
     for (MemberName name : names) {
       configuredAddresses
-          .apply(name)
+          .findAddress(name)
           .ifPresent(found -> result.add(new MemberAddress(name, found)));
     }
     learnedAddresses.forEach((name, addresses) ->

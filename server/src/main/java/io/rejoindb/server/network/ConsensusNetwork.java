@@ -8,10 +8,10 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.server.transport.HandshakeException;
 import io.rejoindb.server.transport.PeerConnector;
@@ -24,7 +24,6 @@ import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +68,7 @@ public final class ConsensusNetwork {
       EventLoop eventLoop,
       PeerTransport transport,
       ClusterLayout layout,
-      Function<MemberName, Optional<Address>> configuredAddresses,
+      MemberDirectory configuredAddresses,
       Consumer<String> problemLog) {
     this.eventLoop = eventLoop;
     this.transport = transport;

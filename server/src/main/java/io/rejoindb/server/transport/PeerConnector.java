@@ -3,7 +3,9 @@ package io.rejoindb.server.transport;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -28,6 +30,12 @@ public interface PeerConnector {
   /** Returns the version of a channel that this connector has opened or accepted. */
   default PeerProtocol getChannelProtocol(Channel channel) {
     return getProtocol(channel);
+  }
+
+  /** Returns the name and advertised address of the other end of such a channel, if known. */
+  default Optional<MemberAddress> findChannelRemote(Channel channel) {
+    return Optional.ofNullable(channel.attr(Handshake.RESULT).get())
+        .map(result -> new MemberAddress(result.remote().name(), result.remote().address()));
   }
 
   /** Returns the authenticated process at the other end of {@code channel}. */

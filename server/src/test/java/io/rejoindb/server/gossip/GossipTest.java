@@ -118,6 +118,20 @@ class GossipTest {
   }
 
   @Test
+  void answersWatermarkBeforeTheVolumeIsOpen(@TempDir Path directory) throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(directory);
+        GossipCluster cluster = new GossipCluster(2)) {
+      new WatermarkFile(disk, 2).write(List.of(new GroupWatermark(new GroupId(0), WATERMARK)));
+      cluster.startAll();
+
+      cluster.getMember("orders-1-2").gossip.readVolume(disk);
+
+      assertThat(cluster.getMember("orders-0-0").fetchWatermarks(LONG_TIMEOUT))
+          .containsExactly(WATERMARK);
+    }
+  }
+
+  @Test
   void endsFetchAtOnceIfNoNeighborListens() {
     try (GossipCluster cluster = new GossipCluster(3)) {
       Member coordinator = cluster.listen(new MemberName("orders-0-0"));

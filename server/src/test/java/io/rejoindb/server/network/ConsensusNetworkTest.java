@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
@@ -76,6 +77,20 @@ class ConsensusNetworkTest {
     for (int number = 0; number < 100; number++) {
       assertThat(first.takeEvent()).isEqualTo(new Received(second.peer, createProbe(number)));
     }
+  }
+
+  @Test
+  void connectsADonorToRenamedMembersThatTheAddressBookOrAPeerKnows() throws Exception {
+    TestCore listed = new Host("t-0-3").attachCore(0);
+    TestCore unlisted = new Host("t-0-4").attachCore(0);
+    unlisted.host.configureAddress(listed.host);
+    listed.awaitEvent(new Connected(unlisted.peer));
+
+    TestCore donor = new Host("t-1-2").attachCore(0);
+    donor.host.configureAddress(listed.host);
+
+    assertThat(donor.takeEvent()).isEqualTo(new Connected(listed.peer));
+    assertThat(donor.takeEvent()).isEqualTo(new Connected(unlisted.peer));
   }
 
   @Test
@@ -324,7 +339,20 @@ class ConsensusNetworkTest {
               process.getEventLoop(),
               process.getTransport(),
               LAYOUT,
-              name -> Optional.ofNullable(addresses.get(name)),
+              new MemberDirectory() {
+                @Override
+                public Optional<Address> findAddress(MemberName name) {
+                  return Optional.ofNullable(addresses.get(name));
+                }
+
+                @Override
+                public List<MemberName> listReplacementNames(GroupId group) {
+                  return addresses.keySet().stream()
+                      .filter(name -> LAYOUT.findGroup(name).equals(Optional.of(group)))
+                      .filter(name -> !LAYOUT.getMembers(group).contains(name))
+                      .toList();
+                }
+              },
               _ -> {});
       hosts.add(this);
     }
