@@ -74,8 +74,9 @@ class ForceRecoverTest {
   @ValueSource(booleans = {false, true})
   void interruptedRecoveryCompletesWhenItIsRunAgain(boolean isDataSetAside) throws Exception {
     List<MemberName> survivors = members.subList(0, 2);
-    cluster.kill(List.of(isDataSetAside ? members.getLast() : members.get(1)));
-    try (Cli _ = Cli.start(listArguments("--group", GROUP))) {
+    MemberName stopped = isDataSetAside ? members.getLast() : members.get(1);
+    cluster.kill(List.of(stopped));
+    try (Cli _ = Cli.start(listArguments("--group", GROUP, "--lost-member", stopped))) {
       String event = isDataSetAside ? "HISTORY_REPLACED" : "FORCED_RECOVERY";
       Conditions.waitUntil(
           event,
