@@ -8,6 +8,6 @@
 
 **Fix.** The documented timeouts are 3 s. Answering earlier was rejected: the leader may resume, and a read after `UNKNOWNOUTCOME` would then not show the outcome. A library with a shorter timeout, such as Jedis's default of 2 s, can still repeat a write.
 
-**Cost.** These libraries take longer to leave a paused leader; see the table in the manual.
+**Cost.** Jedis leaves a paused leader after 12.5 s instead of 3.1 s, and redis-py after 6.1 s instead of 4.0 s (medians of 8; the later run was on a busier machine). Jedis's longer retry duration also lengthens its backoff after a kill.
 
 **Test.** None: it would race the server's timers against the library's on a loaded machine. `ClientRecoveryTest` runs with the new settings.
