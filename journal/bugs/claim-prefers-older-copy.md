@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SlotOwnerTest.claimWithOlderRowsNamesTheGroupWithTheNewerOnes`, and the simulator's `NewestCopyIsServed`.
+**Test.** `SlotOwnerTest.claimWithOlderRowsNamesTheGroupWithTheNewerOnes`, and the simulator's mutant `MOVE_CLAIM_IGNORES_NEWER_ROWS`.

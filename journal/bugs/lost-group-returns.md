@@ -10,4 +10,4 @@
 
 **Cost.** Disputed slots and commands without a key are unavailable. In a cluster that has had a claim, a forced recovery or a restore, a new leader holds requests until it has loaded its ownership.
 
-**Test.** `SlotOwnerTest.returningLostGroupServesOnlyItsUnclaimedSlotsAndKeepsAllRows`, `neitherOfTwoOwnersServesUntilTheAdministratorChoosesOne` and `administratorOverridesTheHintOfALostGroup`.
+**Test.** `SlotOwnerTest.returningLostGroupServesOnlyItsUnclaimedSlotsAndKeepsAllRows`, `neitherOfTwoOwnersServesUntilTheAdministratorChoosesOne` and `administratorOverridesTheHintOfALostGroup`. `returningLostGroupServesNoClaimedSlotsBehindAPartition` is expected to fail.

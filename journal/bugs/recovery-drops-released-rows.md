@@ -10,4 +10,4 @@
 
 **Cost.** The slots have no owner until `claim-slots`.
 
-**Test.** `SlotOwnerTest.recoveredTargetWithOlderRowsLeavesTheReleasedOnesForAClaim`, and the simulator's `NewestCopyIsServed`.
+**Test.** `SlotOwnerTest.recoveredTargetWithOlderRowsLeavesTheReleasedOnesForAClaim`, and the simulator's `NewestCopyIsServed`, with the mutant `MOVE_CONFIRMATION_IGNORES_NEWER_ROWS`. That checker found nothing in 1,200 seeds until entry losses were aimed at returning slots. Its first version rejected a correct seed, because it took a confirmed copy for an ancestor of those that the lost history had given away.

@@ -10,4 +10,4 @@
 
 **Cost.** A new administrator action, `announce-groups`, and a metadata row that earlier builds ignore.
 
-**Test.** `SlotOwnerTest.laterLeaderWithAnOutdatedConfigurationWaitsForAnAnnouncedGroup` and `confirmationWaitsForAGroupThatOnlyAReportNames`; `RecoveryOperationsTest.announcesAddedGroupsToEveryReplicaBeforeAForcedRecovery`.
+**Test.** `SlotOwnerTest.laterLeaderWithAnOutdatedConfigurationWaitsForAnAnnouncedGroup` and `confirmationWaitsForAGroupThatOnlyAReportNames`; `RecoveryOperationsTest.announcesAddedGroupsToEveryReplicaBeforeAForcedRecovery`; `OwnershipGossipTest.spreadsTheExistenceOfAnAddedGroupThatIsDown`.

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slot has one owner, with its newest rows, although groups are lost, removed or unknown. */
 class SlotOwnerTest {
@@ -126,6 +127,17 @@ class SlotOwnerTest {
     assertThat(first.call("GET {s}")).isEqualTo("kept");
     assertThat(first.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
     assertThat(second.call("GET {t}")).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail("a lost group that reaches no other group cannot learn of the claim")
+  void returningLostGroupServesNoClaimedSlotsBehindAPartition() {
+    cluster.isolateGroups(first);
+    second.claimSlots(SLOTS, first.id);
+    second.call("SET {t} new");
+    first.replica.restartSession();
+
+    assertThat(first.call("GET {t}")).isNotEqualTo("old");
   }
 
   @Test

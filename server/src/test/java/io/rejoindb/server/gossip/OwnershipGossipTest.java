@@ -50,6 +50,24 @@ class OwnershipGossipTest {
   }
 
   @Test
+  void spreadsTheExistenceOfAnAddedGroupThatIsDown() {
+    try (GossipCluster cluster = new GossipCluster(2)) {
+      cluster.startAll();
+      cluster
+          .listen(new MemberName("orders-2-1"), cluster.layout.withAddedGroups(2))
+          .gossip
+          .start();
+
+      await()
+          .until(() ->
+              cluster.getMembers().stream()
+                  .anyMatch(member ->
+                      member.topology.getOwnGroup().equals(FIRST)
+                          && member.topology.getGroupIdLimit() == 4));
+    }
+  }
+
+  @Test
   void listsARemovedGroupOnlyWhileItOwnsSlots() {
     ClusterLayout layout =
         new ClusterLayout("orders", 2, 5, 0).withAddedGroups(1).withoutGroup(ADDED);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Starts and aborts moves at any leader, deposed ones too, and claims the slots that a forced
@@ -97,10 +98,10 @@ public final class MoveOperator {
   }
 
   /**
-   * Tells {@code group}, which is starting to confirm its slots, that one of two unreachable groups
-   * is lost. After the refusal both return, that one last.
+   * Tells {@code group}, which has just lost its volumes, that one of two unreachable groups is
+   * lost. After the refusal both return, that one last.
    */
-  public void nameLostGroupInRefusedClaim(GroupId group) {
+  public void aimRefusedClaim(GroupId group) {
     List<GroupId> others = listOtherGroups(group);
     if (isStopped || hasNamedLostGroup || others.size() < 2 || random.nextBoolean()) {
       return;
@@ -116,9 +117,13 @@ public final class MoveOperator {
                     .schedule(
                         other.equals(lostGroup) ? SECOND : 0,
                         () -> links.setReachable(other, true)));
+    confirmWithoutGroup(group, lostGroup, reconnect);
+  }
+
+  private void confirmWithoutGroup(GroupId group, GroupId lostGroup, Runnable onEnded) {
     ServingHost leader = links.getHosts(group).drawLeader(random);
-    if (leader == null) {
-      reconnect.run();
+    if (leader == null || !leader.getOwnership().needsConfirmation()) {
+      scheduleCommand(POLL_INTERVAL, () -> confirmWithoutGroup(group, lostGroup, onEnded));
       return;
     }
     leader
@@ -128,8 +133,17 @@ public final class MoveOperator {
             List.of(lostGroup),
             result -> {
               recordResult(Action.CLAIM_SLOTS, group, "without group " + lostGroup, result);
-              reconnect.run();
+              onEnded.run();
             });
+  }
+
+  /** Soon moves those of {@code slots} that {@code source} then owns to {@code target}. */
+  public void returnSlots(GroupId source, SlotSet slots, GroupId target) {
+    scheduleCommand(
+        POLL_INTERVAL,
+        () ->
+            startMove(
+                source, target, leader -> slots.intersect(leader.getOwnership().getOwnedSlots())));
   }
 
   /** Claims slots of a group that serves, and names it as lost. All faults must have ended. */
@@ -185,14 +199,21 @@ public final class MoveOperator {
   }
 
   private void startMove(GroupId source) {
-    GroupId target = random.drawElement(listOtherGroups(source));
+    startMove(
+        source,
+        random.drawElement(listOtherGroups(source)),
+        leader ->
+            drawSlots()
+                .intersect(
+                    random.drawChance(0.9) ? leader.getOwnership().getOwnedSlots() : SlotSet.ALL));
+  }
+
+  private void startMove(
+      GroupId source, GroupId target, Function<ServingHost, SlotSet> slotSelector) {
     callLeader(
         source,
         leader -> {
-          SlotSet slots =
-              drawSlots()
-                  .intersect(
-                      random.drawChance(0.9) ? leader.getOwnership().getOwnedSlots() : SlotSet.ALL);
+          SlotSet slots = slotSelector.apply(leader);
           if (!slots.isEmpty() && remainingMoveCount > 0) {
             leader
                 .getMover()

@@ -11,6 +11,8 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.host.SimulatedVolume;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces all volumes of a group by an earlier copy of one, and forces a recovery from that copy.
@@ -20,17 +22,36 @@ public final class EntryLoss {
 
   private final Group group;
   private final EventLoop loop;
+  private final Runnable onLoss;
   private int remainingCount = 2;
+  private @Nullable Runnable pendingLoss;
   private boolean isUnderWay;
   private boolean isStopped;
 
-  public EntryLoss(Group group) {
+  public EntryLoss(Group group, Runnable onLoss) {
+    this.onLoss = onLoss;
     this.group = group;
     loop = group.environment().loop();
   }
 
   /** Loses what the group commits during {@code duration} from now. */
   public void loseEntries(long duration) {
+    prepareLoss(loss -> loop.schedule(duration, loss));
+  }
+
+  /** Loses what the group commits from now until {@link #triggerLoss}. */
+  public void loseEntriesUntilTrigger() {
+    prepareLoss(loss -> pendingLoss = loss);
+  }
+
+  public void triggerLoss() {
+    if (pendingLoss != null) {
+      loop.schedule(0, pendingLoss);
+      pendingLoss = null;
+    }
+  }
+
+  private void prepareLoss(Consumer<Runnable> onPrepared) {
     List<CoreHost> leaders = group.cluster().listServingCores();
     if (isUnderWay
         || leaders.size() != 1
@@ -41,7 +62,7 @@ public final class EntryLoss {
     isUnderWay = true;
     ReplicaProcess leader = leaders.getFirst().getProcess();
     SimulatedVolume copy = group.cluster().copyVolume(leader.getVolume());
-    loop.schedule(duration, () -> replaceVolumes(leader.getMember(), copy));
+    onPrepared.accept(() -> replaceVolumes(leader.getMember(), copy));
   }
 
   public void stop() {
@@ -64,6 +85,7 @@ public final class EntryLoss {
           .start(member, member.equals(survivor) ? copy : group.cluster().createVolume());
       group.scheduler().publishAddress(member);
     }
+    onLoss.run();
     loop.schedule(FORCE_INTERVAL / 2, () -> forceRecovery(survivor));
   }
 

@@ -65,7 +65,11 @@ final class NewestCopyIsServed {
         copies.put(partition, new Copy(original));
         checkNoNewerCopy(path, partition, original, newestPaths);
       } else if (previous.needsConfirmation()) {
-        checkNoNewerCopy(path, partition, copies.getOrDefault(partition, initialCopy), newestPaths);
+        // The new history's writes make its rows a sibling of the copies that the old one gave
+        // away.
+        Copy confirmed = copies.getOrDefault(partition, initialCopy);
+        copies.put(partition, new Copy(confirmed));
+        checkNoNewerCopy(path, partition, confirmed, newestPaths);
       }
     }
     copiesByStep.put(step, copies);

@@ -121,7 +121,7 @@ final class SlotsHaveOneOwner {
       frozenStates.put(release, path.getLastStep().getState());
       return state.replacePartition(partition, ModelState.EMPTY);
     }
-    Freeze freeze = findFreeze(previous, slot);
+    Freeze freeze = findAcquiredFreeze(previous, slot);
     Freeze release = releasesByPartition.remove(partition);
     boolean hasRelease =
         hasForcedHistory
@@ -135,6 +135,20 @@ final class SlotsHaveOneOwner {
               .formatted(path.group, partition, freeze, release));
     }
     return state.replacePartition(partition, frozenStates.getOrDefault(freeze, ModelState.EMPTY));
+  }
+
+  /**
+   * A recovered target copies the released rows again, and can become ready in the entry that
+   * acquires them. Its previous step then has no freeze number.
+   */
+  private @Nullable Freeze findAcquiredFreeze(SlotOwnership previous, int slot) {
+    Freeze freeze = findFreeze(previous, slot);
+    return freeze == null || freeze.number > 0 || !hasForcedHistory
+        ? freeze
+        : committedReleases.stream()
+            .filter(release -> release.moveId.equals(freeze.moveId))
+            .findAny()
+            .orElse(freeze);
   }
 
   private static @Nullable Freeze findFreeze(SlotOwnership ownership, int slot) {

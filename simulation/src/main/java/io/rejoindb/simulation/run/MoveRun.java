@@ -4,7 +4,9 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.simulation.client.ClusterLoad;
 import io.rejoindb.simulation.client.Workload;
@@ -43,6 +45,7 @@ final class MoveRun {
   private final ClusterLoad load;
   private final MoveOperator operator;
   private final boolean losesEntries;
+  private final boolean losesReturningSlots;
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class MoveRun {
         RunPlan.draw(
             random, random.drawChance(0.7) ? RunProfile.HEAVY_LOAD : RunProfile.LIGHT_LOAD);
     losesEntries = random.drawChance(0.25);
+    losesReturningSlots = losesEntries && random.drawChance(0.4);
     aimProbability = random.drawElement(List.of(0.0, 0.05, 0.3));
     ClusterLayout layout = SeededRun.createLayout(random.nextInt(1, 4));
     while (layout.groupCount() < random.nextInt(2, 4)) {
@@ -111,7 +115,7 @@ final class MoveRun {
             group,
             load.addGroup(id, group.cluster()),
             new FaultInjector(group, mix, init),
-            new EntryLoss(group));
+            new EntryLoss(group, () -> operator.aimRefusedClaim(id)));
     participants.add(participant);
     group.cluster().addObserver(new WallClockFaults(groupEnvironment, shape.dataMemberCount()));
     long clockLag = random.nextBoolean() ? 0 : random.nextLong(SECOND / 2);
@@ -149,12 +153,12 @@ final class MoveRun {
     ownership.moves().forEach(move -> environment.counters().increment(move.step()));
     proposer.workload.aimRequests(leader);
     operator.aimCommand(proposer.id);
-    if (ownership.needsConfirmation()) {
-      environment.loop().schedule(0, () -> operator.nameLostGroupInRefusedClaim(proposer.id));
-    }
     Participant target = random.drawElement(participants);
     if (random.drawChance(aimProbability)) {
       target.faults.aimFault();
+    }
+    if (losesReturningSlots) {
+      aimAtReturningSlots(proposer, ownership);
     }
     if (losesEntries && random.drawChance(0.06)) {
       environment
@@ -163,6 +167,24 @@ final class MoveRun {
               0,
               () ->
                   target.entryLoss.loseEntries(random.drawLogUniform(5 * MILLISECOND, 2 * SECOND)));
+    }
+  }
+
+  /**
+   * Takes group 0 back to a time at which it owned slots, just as another group releases them to
+   * it. Both then have a copy.
+   */
+  private void aimAtReturningSlots(Participant proposer, SlotOwnership ownership) {
+    Participant first = participants.getFirst();
+    if (proposer.id.equals(first.id)) {
+      environment.loop().schedule(0, first.entryLoss::loseEntriesUntilTrigger);
+      return;
+    }
+    SlotSet initialSlots = new SlotSet(links.getLayout().getInitialSlots(first.id));
+    operator.returnSlots(proposer.id, initialSlots, first.id);
+    if (ownership.listMoves(initialSlots).stream()
+        .anyMatch(move -> move.step() == SlotMove.Step.RELEASED && move.peer().equals(first.id))) {
+      first.entryLoss.triggerLoss();
     }
   }
 }

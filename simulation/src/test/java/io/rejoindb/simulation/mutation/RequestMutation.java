@@ -200,6 +200,13 @@ enum RequestMutation {
       "moves.GroupSurvey",
       "return skippedGroups.contains(group);",
       "return skippedGroups.contains(group) || (!context.claimedSlots.isEmpty() && isLost.test(group));"),
+  MOVE_CONFIRMATION_IGNORES_NEWER_ROWS(
+      "NewestCopyIsServed",
+      "moves.OwnershipConfirmer",
+      "isReady || move.step() == SlotMove.Step.RELEASED",
+      "isReady"),
+  MOVE_CLAIM_IGNORES_NEWER_ROWS(
+      "NewestCopyIsServed", "moves.SlotAdopter", "!move.hasNewerRowsThan(own)", "true"),
   MOVE_IS_A_CHANGE_IN_THE_FEED(
       "FeedReproducesTheStore",
       "keyspace.SlotRows",
