@@ -1,9 +1,12 @@
 package io.rejoindb.server.lifecycle;
 
+import io.netty.util.NetUtil;
 import io.rejoindb.config.AddressBook;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.transport.UncachedDns;
 import java.io.IOException;
@@ -13,6 +16,8 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where a process listens, and the address that it gives to peers and clients.
@@ -21,14 +26,33 @@ import java.util.Optional;
  */
 record ListenAddresses(InetAddress host, Address listenAddress, Address advertisedAddress) {
 
+  /** Resolves a host name or an IP address literal. */
+  interface HostLookup {
+    List<InetAddress> lookUpHost(String host) throws UnknownHostException;
+  }
+
   /** Applies the defaults that {@link ServerOptions} describes. */
   static ListenAddresses resolve(ServerOptions options, AddressBook addressBook) {
+    return resolve(options, addressBook, UncachedDns::lookUpHost);
+  }
+
+  static ListenAddresses resolve(
+      ServerOptions options, AddressBook addressBook, HostLookup lookup) {
     Optional<Address> configured = addressBook.findAddress(options.name());
     Address listenAddress =
         Optional.ofNullable(options.listenAddress())
             .or(() -> configured)
             .orElseThrow(() -> createMissingAddressError(options, addressBook, "--listen"));
-    InetAddress host = resolveLocalHost(listenAddress);
+    // Installers map a machine's own name to 127.0.1.1, where no other machine can connect.
+    InetAddress host =
+        resolveLocalHost(
+            listenAddress,
+            lookup,
+            candidate ->
+                !candidate.isLoopbackAddress()
+                    || options.advertisedAddress() != null
+                    || isExplicitLoopback(listenAddress.host())
+                    || !hasRemotePeer(options.name(), addressBook, lookup));
     Address advertisedAddress =
         Optional.ofNullable(options.advertisedAddress())
             .or(() -> host.isAnyLocalAddress() ? configured : Optional.of(listenAddress))
@@ -40,16 +64,53 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
     return new InetSocketAddress(host, port);
   }
 
-  /** Returns the first IP address of {@code address} that is assigned to this machine. */
-  private static InetAddress resolveLocalHost(Address address) {
+  private static boolean isExplicitLoopback(String host) {
+    return host.equalsIgnoreCase("localhost")
+        || NetUtil.isValidIpV4Address(host)
+        || NetUtil.isValidIpV6Address(host);
+  }
+
+  /** Returns whether another data member of a group of {@code name} resolves beyond loopback. */
+  private static boolean hasRemotePeer(
+      MemberName name, AddressBook addressBook, HostLookup lookup) {
+    ClusterLayout layout = addressBook.getLayout();
+    return layout.getGroupsOf(name).stream()
+        .flatMap(group ->
+            Stream.concat(
+                layout.getMembers(group).stream(),
+                addressBook.listReplacementNames(group).stream()))
+        .filter(peer -> !peer.equals(name))
+        .flatMap(peer -> addressBook.findAddress(peer).stream())
+        .map(Address::host)
+        .distinct()
+        .anyMatch(host -> isRemoteHost(host, lookup));
+  }
+
+  private static boolean isRemoteHost(String host, HostLookup lookup) {
+    try {
+      return lookup.lookUpHost(host).stream().noneMatch(InetAddress::isLoopbackAddress);
+    } catch (UnknownHostException _) {
+      return false;
+    }
+  }
+
+  /** Returns the first reachable IP address of {@code address} that is assigned to this machine. */
+  private static InetAddress resolveLocalHost(
+      Address address, HostLookup lookup, Predicate<InetAddress> isReachable) {
     List<InetAddress> hosts;
     try {
-      hosts = UncachedDns.lookUpHost(address.host());
+      hosts = lookup.lookUpHost(address.host());
     } catch (UnknownHostException e) {
       throw new TemporaryConfigException(
           "cannot listen on " + address + ": the host name does not resolve", e);
     }
+    if (hosts.stream().noneMatch(isReachable)) {
+      throw new TemporaryConfigException(
+          "cannot listen on %s: the host name resolves to the loopback address %s, which its peers cannot reach; correct /etc/hosts, or pass --listen 0.0.0.0:%d"
+              .formatted(address, hosts.getFirst().getHostAddress(), address.port()));
+    }
     return hosts.stream()
+        .filter(isReachable)
         .filter(ListenAddresses::isAssigned)
         .findFirst()
         .orElseThrow(() ->
