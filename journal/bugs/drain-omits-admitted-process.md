@@ -7,8 +7,10 @@
 **Cause.** A member had one address in the status: the configured one, if any process answered there.
 
 **Fix.** The status also has `admitted_address`, where the process that holds the seat runs. A member is on a machine if either address is. The hook of `rolling-restart` gets the admitted
-address, and that of `drain` the one on the drained machine. The seat's address counts only while its process answers or the leader hears from it; otherwise a hook would get the address of a dead process.
+address, and that of `drain` the one on the drained machine. While a leader answers, the seat's address counts only if its process answers or the leader hears from it; otherwise a hook would get the address of a dead process.
+
+A test of this fix broke it with a leader whose replacement had refused its volume, and so hid the leader. Without a visible leader the seat's address now always counts, and a refused process hides no other.
 
 **Cost.** None.
 
-**Test.** `GroupAnalysisTest.listsTheAddressOfTheVoterBeforeThatOfItsWaitingReplacement`.
+**Test.** `GroupAnalysisTest.listsTheAddressOfTheVoterBeforeThatOfItsWaitingReplacement` and `listsTheAddressOfALeaderThatItsReplacementHides`.

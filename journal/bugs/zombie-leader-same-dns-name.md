@@ -11,6 +11,9 @@ reached the group. `status` advised `init`.
 an address, either hands over the leadership, whichever way the record points. An image connection falls back on the IP address of the existing link. `status` ignores an empty volume's
 "no membership" while another member has a log.
 
+A test of this fix broke it with a replacement that waits for the volume's lock, and so has no peer port, and with a record that is only removed. A leader now also hands over after two checks that found a
+closed port, or no record while a peer's name resolves. It must have reached itself once before, or a network without hairpin routing would make every leader hand over for good.
+
 Having followers tell the old process about the new one would be quicker, but finds nothing if all five names move at once. Dialing only after the DNS answer changes misses a name
 whose IP address is a proxy's.
 
@@ -18,4 +21,4 @@ whose IP address is a proxy's.
 
 **Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
 
-**Tests.** `SharedNameTest` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections.
+**Tests.** `SharedNameTest` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, or the removed record.

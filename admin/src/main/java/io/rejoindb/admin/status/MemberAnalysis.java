@@ -63,12 +63,14 @@ final class MemberAnalysis {
   }
 
   private @Nullable Address findAdmittedAddress(Seat seat) {
+    // Without a leader to ask, a process that gave no answer may be the one that leads.
+    boolean mayRunAtSeat =
+        leader == null
+            ? !seat.isAbsent() && !seat.vacant()
+            : findFollower(seat).filter(FollowerStatus::responsive).isPresent();
     return view.findOccupant(seat)
         .map(occupant -> occupant.observation().address())
-        .orElseGet(() ->
-            findFollower(seat).filter(FollowerStatus::responsive).isPresent()
-                ? seat.address()
-                : null);
+        .orElse(mayRunAtSeat ? seat.address() : null);
   }
 
   private Verdict decideState(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One member of a group, data replica or witness.
  *
- * @param admittedAddress where the process that holds the seat runs, if it is known to run. It
+ * @param admittedAddress where the process that holds the seat runs, unless it is known not to. It
  *     differs from {@code address} while a replacement runs beside it.
  * @param generation the number of the generation that the group admitted last, if known
  * @param reason why the member is in {@code state}, and what to do about it

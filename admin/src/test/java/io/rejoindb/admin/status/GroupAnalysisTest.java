@@ -110,6 +110,19 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void listsTheAddressOfALeaderThatItsReplacementHides() {
+    FakeProcess member = cluster.getProcess("orders-0-0");
+    Address leaderAddress = member.address;
+    cluster.setLeader(GROUP, null);
+    member.wipe();
+    member.address = new Address("127.0.0.9", 7000);
+    cluster.readAddresses().put(member.name, member.address);
+
+    assertThat(getStatus().findMember(member.name).orElseThrow().listAddresses())
+        .containsExactly(leaderAddress, member.address);
+  }
+
+  @Test
   void reportKeepsTheFieldNameOfTheFirstRelease() {
     Observation observation =
         cluster.observe(new MemberName("orders-0-0"), cluster.getProcess("orders-0-0").address);

@@ -107,9 +107,9 @@ final class CoreDriver implements PeerListener {
     runEvent(core -> core.onConnectionRefused(address));
   }
 
-  /** A redirection to this leader may take a client to the other process. */
+  /** A redirection to this leader may not reach it. */
   @Override
-  public void onAddressShared() {
+  public void onAddressLost() {
     runEvent(core -> core.transferLeadership(null));
   }
 

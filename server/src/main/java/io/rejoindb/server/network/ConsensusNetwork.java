@@ -74,7 +74,9 @@ public final class ConsensusNetwork {
     this.transport = transport;
     this.addressSources = new AddressSources(layout, configuredAddresses);
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
-    this.ownAddressMonitor = new OwnAddressMonitor(transport, channel -> addChannel(channel, null));
+    this.ownAddressMonitor =
+        new OwnAddressMonitor(
+            transport, channel -> addChannel(channel, null), this::reportAddressLost);
     this.layout = layout;
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
@@ -192,10 +194,15 @@ public final class ConsensusNetwork {
   private void checkOwnAddress() {
     ProcessInfo self = transport.getSelf();
     if (hasDeliveringLink(new MemberAddress(self.name(), self.address()))) {
-      List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.getListener().onAddressShared());
+      reportAddressLost();
     } else if (!endpoints.isEmpty()) {
-      ownAddressMonitor.dialOwnAddress();
+      ownAddressMonitor.checkOwnAddress(
+          links.values().stream().map(link -> link.getRemote().address()).toList());
     }
+  }
+
+  private void reportAddressLost() {
+    List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.getListener().onAddressLost());
   }
 
   /**

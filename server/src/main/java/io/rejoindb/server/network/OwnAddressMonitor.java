@@ -2,42 +2,96 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.server.transport.HandshakeException;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.server.transport.Rejection;
+import java.net.ConnectException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Finds a process that has taken over this one's DNS name. The two advertise the same address, so
- * neither has another reason to dial the other. The handshake rejects a connection to itself.
+ * Checks that this process's DNS name still leads to it, which the handshake shows by rejecting a
+ * connection to itself. A process that has taken over the name advertises the same address, so
+ * neither has another reason to dial the other. Runs on the event loop.
  */
 final class OwnAddressMonitor {
   static final long CHECK_INTERVAL_MILLIS = 2000;
+  private static final int LOST_FAILURE_COUNT = 2;
 
   private final PeerTransport transport;
   private final Consumer<Channel> onConnected;
-  private boolean isDialing;
+  private final Runnable onLost;
+  private boolean isChecking;
 
-  OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected) {
+  /** Without it a failure shows nothing: some networks never lead a process to itself. */
+  private boolean hasReachedItself;
+
+  private int failureCount;
+
+  OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected, Runnable onLost) {
     this.transport = transport;
     this.onConnected = onConnected;
+    this.onLost = onLost;
   }
 
-  /** Dials the advertised address, unless that is an IP address or an attempt is in progress. */
-  void dialOwnAddress() {
-    ProcessInfo self = transport.getSelf();
-    if (isDialing || NetUtil.createByteArrayFromIpAddressString(self.address().host()) != null) {
+  /**
+   * Starts a check, unless the advertised host is an IP address or one is in progress.
+   *
+   * @param peerAddresses those of the connected peers
+   */
+  void checkOwnAddress(List<Address> peerAddresses) {
+    Address own = transport.getSelf().address();
+    if (isChecking || !hasHostName(own)) {
       return;
     }
-    isDialing = true;
+    isChecking = true;
+    transport
+        .isResolvable(own.host())
+        .thenCompose(isResolvable -> isResolvable ? dialOwnAddress() : resolvesAny(peerAddresses))
+        .thenAccept(this::finishCheck);
+  }
+
+  /** Returns whether nothing listens where the name leads. */
+  private CompletableFuture<Boolean> dialOwnAddress() {
+    ProcessInfo self = transport.getSelf();
     CompletableFuture<Channel> connection = new CompletableFuture<>();
-    connection.whenComplete((channel, failure) -> {
-      isDialing = false;
-      if (failure == null) {
-        onConnected.accept(channel);
-      }
-    });
+    CompletableFuture<Boolean> isUnreachable =
+        connection.handle((channel, failure) -> {
+          if (failure == null) {
+            onConnected.accept(channel);
+          }
+          hasReachedItself |=
+              failure instanceof HandshakeException rejected
+                  && rejected.getRejection() == Rejection.SAME_PROCESS;
+          return failure instanceof ConnectException;
+        });
     transport.connect(Purpose.CONSENSUS, self.name(), self.address(), connection);
+    return isUnreachable;
+  }
+
+  /** Tells a removed record from an outage of DNS, in which no other leader would be better. */
+  private CompletableFuture<Boolean> resolvesAny(List<Address> addresses) {
+    return addresses.stream()
+        .filter(OwnAddressMonitor::hasHostName)
+        .map(address -> transport.isResolvable(address.host()))
+        .reduce(
+            CompletableFuture.completedFuture(false),
+            (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+  }
+
+  private void finishCheck(boolean hasFailed) {
+    isChecking = false;
+    failureCount = hasFailed && hasReachedItself ? failureCount + 1 : 0;
+    if (failureCount >= LOST_FAILURE_COUNT) {
+      onLost.run();
+    }
+  }
+
+  private static boolean hasHostName(Address address) {
+    return NetUtil.createByteArrayFromIpAddressString(address.host()) == null;
   }
 }

@@ -12,8 +12,8 @@ public interface PeerListener {
 
   void onConnectionRefused(Address address);
 
-  /** Repeats while a connected process has this one's name and advertised address. */
-  default void onAddressShared() {}
+  /** Repeats while this process's advertised address may lead to another process, or to none. */
+  default void onAddressLost() {}
 
   void onMessage(Peer sender, Envelope envelope);
 }

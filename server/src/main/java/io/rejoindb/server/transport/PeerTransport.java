@@ -140,6 +140,13 @@ public final class PeerTransport implements PeerConnector {
             eventLoop);
   }
 
+  /** Looks up {@code host} anew. The future completes on the event loop, and never fails. */
+  public CompletableFuture<Boolean> isResolvable(String host) {
+    return resolver
+        .resolveHostWithoutFallback(host)
+        .handleAsync((_, failure) -> failure == null, eventLoop);
+  }
+
   /** Tries one of a name's IP addresses after the other, and reports the last failure. */
   private void connectInOrder(
       Handshake.Request request,

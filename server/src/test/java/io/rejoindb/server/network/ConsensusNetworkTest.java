@@ -23,6 +23,7 @@ import io.rejoindb.consensus.model.ProcessId;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.server.transport.TestAddresses;
 import io.rejoindb.server.transport.TestProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,8 @@ class ConsensusNetworkTest {
   private record Disconnected(Peer peer) {}
 
   private record Refused(Address address) {}
+
+  private record AddressLost() {}
 
   private record Received(Peer sender, Envelope envelope) {}
 
@@ -111,6 +114,20 @@ class ConsensusNetworkTest {
 
     assertThat(second.takeEvent()).isEqualTo(new Received(first.peer, createProbe(1)));
     assertThat(first.takeEvent()).isEqualTo(new Received(second.peer, createProbe(2)));
+  }
+
+  @Test
+  void reportsAHostNameThatNoLongerLeadsToTheProcess() throws Exception {
+    Address address = new Address("localhost", TestAddresses.assignAddress().port());
+    TestProcess process = new TestProcess(TestProcess.Options.createDefault("t-0-0"), address);
+    Semaphore connections = new Semaphore(0);
+    process.onConnectionAccepted(connections::release);
+    TestCore core = new Host(process).attachCore(0);
+    connections.acquire();
+
+    process.closeListener();
+
+    core.awaitEvent(new AddressLost());
   }
 
   @Test
@@ -421,6 +438,11 @@ class ConsensusNetworkTest {
     @Override
     public void onPeerDisconnected(Peer other) {
       events.add(new Disconnected(other));
+    }
+
+    @Override
+    public void onAddressLost() {
+      events.add(new AddressLost());
     }
 
     @Override

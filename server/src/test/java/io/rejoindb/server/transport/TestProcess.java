@@ -1,5 +1,8 @@
 package io.rejoindb.server.transport;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
@@ -36,6 +39,7 @@ public final class TestProcess implements AutoCloseable {
 
   private final EventLoop eventLoop = Channels.createEventLoop("test-process");
   private final PeerTransport transport;
+  private final Channel listener;
 
   public TestProcess(Options options, Address address) {
     this(options, address, DIMENSIONS);
@@ -52,14 +56,33 @@ public final class TestProcess implements AutoCloseable {
             new SecureRandom());
     transport =
         new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());
-    transport
-        .createListener()
-        .bind(address.host(), Ports.getPeerPort(address))
-        .syncUninterruptibly();
+    listener =
+        transport
+            .createListener()
+            .bind(address.host(), Ports.getPeerPort(address))
+            .syncUninterruptibly()
+            .channel();
   }
 
   public static TestProcess start(Options options) {
     return new TestProcess(options, TestAddresses.assignAddress());
+  }
+
+  public void onConnectionAccepted(Runnable action) {
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object connection) {
+                context.fireChannelRead(connection);
+                action.run();
+              }
+            });
+  }
+
+  public void closeListener() {
+    listener.close().syncUninterruptibly();
   }
 
   public EventLoop getEventLoop() {
