@@ -9,12 +9,10 @@ group and polled. It was accepted when two lagging members started, and none of 
 never asked again whether the group needed it.
 
 **Fix.** `status` lists the members whose volumes it has not seen under `waiting_for`, and advises the command only once there is none. In every poll,
-`ForcedRecoveryCheck` counts the matching volumes itself, and counts each stopped member as matching unless `--lost-member` names it. It forces only if
-that is no majority, or if the best log is behind a watermark and every member is seen or named.
+`ForcedRecoveryCheck` [waits for every member](force-recover-skips-starting-member.md) that `--lost-member` does not name, and counts the matching volumes itself. It forces only if
+those are no majority, or if the best log is behind a watermark.
 
 Changing the obstacle in the replica was not enough: a member whose seat is absent is not awaited by a recovery, although its volume can still match.
-Waiting for every stopped member was considered. It would end the documented use with a majority running, in which a loss is certain anyway; the report
-names that member, and its data is set aside, not deleted.
 
 **Cost.** An operator starts or names the members that are down. The status has one more field, `starting`, for each member.
 

@@ -7,9 +7,15 @@ member afterwards.
 
 **Cause.** A process without a running core, or without an answer, counted as one without a log.
 
-**Fix.** The command waits for every data member that is silent, or runs without showing its own volume, unless `--lost-member` names it. That includes names that
+**Fix.** The command waits for every data member that does not show its own volume, unless `--lost-member` names it. That includes names that
 only the address file has, because the best log may predate a `replace-member`.
 
-**Cost.** A member on a machine that is down must be named, and so must a stale line of the address file that never answers.
+The first fix passed over a member whose port was closed, if its volume could not complete a matching majority. A test of that fix lost every key again: the operator restarted the awaited member, and
+the command fired when its port closed. Remembering the members that had run, and giving the others 20 s, still missed a process that waits for a secret or its IP address. So a closed port now proves nothing.
 
-**Tests.** `waitsForARunningMemberThatShowsNoVolume` and `waitsForASilentMember` in `admin`'s `ForcedRecoveryTest`.
+The reproductions of [abandoned-force-recover-wipes-live-group](abandoned-force-recover-wipes-live-group.md) and [interrupted-force-recover-blocks-intact-volumes](interrupted-force-recover-blocks-intact-volumes.md)
+force a group past an unnamed stopped member, which is now refused. `AbandonedForceRecoverTest` replaces them, and names that member, as `ForceRecoverTest` now does.
+
+**Cost.** Every member that is down must be started or named, and so must a stale line of the address file.
+
+**Tests.** `waitsForARunningMemberThatShowsNoVolume`, `waitsForASilentMember` and `waitsForAStoppedMemberEvenIfItsVolumeCouldNotCompleteAMajority` in `admin`'s `ForcedRecoveryTest`.

@@ -48,7 +48,7 @@ public final class ForcedRecovery {
         .filter(group ->
             group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
                 || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK)
-        .filter(group -> group.waitingFor().isEmpty())
+        .filter(group -> lostMembers.containsAll(group.waitingFor()))
         .map(GroupStatus::id)
         .toList();
   }

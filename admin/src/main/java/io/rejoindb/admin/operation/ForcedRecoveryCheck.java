@@ -3,6 +3,7 @@ package io.rejoindb.admin.operation;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides from one round of answers whether a forced recovery may start: no better log can still
@@ -45,12 +47,12 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
     }
   }
 
-  /** Returns the wait for members that may be running, but have not shown their own volume. */
+  /**
+   * Returns the wait for members that have not shown their own volume. A closed port proves
+   * nothing: a process has none while it restarts, or waits for its secrets or its IP address.
+   */
   Optional<String> findAwaitedLog() {
-    List<Observation> awaited =
-        findUnnamed(observation ->
-            observation.isStateUnknown()
-                || (observation.status() != null && !view.showsOwnVolume(observation)));
+    List<Observation> awaited = findUnnamed(observation -> !view.showsOwnVolume(observation));
     if (!awaited.isEmpty()) {
       return Optional.of(
           "%s, which may have the best log (%s: %s)%s"
@@ -70,31 +72,20 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
 
   /** Returns the wait for a recovery without loss, unless the answers rule one out. */
   Optional<String> findAwaitedRecovery(GroupView.Responder source) {
-    List<MemberName> stopped =
-        view.listUnseenMembers().stream().filter(name -> !lostMembers.contains(name)).toList();
-    List<RecoveryObstacle> obstacles = listObstaclesOfBestLogs(source);
-    boolean lacksWrites =
-        obstacles.stream()
-            .anyMatch(obstacle ->
-                obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK
-                    || (obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS
-                        && lostMembers.containsAll(obstacle.members())));
+    List<RecoveryObstacle.Kind> obstacles =
+        listObstaclesOfBestLogs(source).stream().map(RecoveryObstacle::kind).toList();
     Membership membership = Objects.requireNonNull(source.core().membership()).membership();
-    boolean lacksMajority =
-        membership.countSeats(seat -> stopped.contains(seat.name()) || isMatching(seat, source))
-            < Quorum.getDataMajority(membership);
-    boolean hasOtherHistory =
-        obstacles.stream()
-            .anyMatch(obstacle -> obstacle.kind() == RecoveryObstacle.Kind.OTHER_HISTORY);
-    if (!hasOtherHistory && (lacksMajority || (lacksWrites && stopped.isEmpty()))) {
+    boolean isNeeded =
+        obstacles.contains(RecoveryObstacle.Kind.BEHIND_WATERMARK)
+            || membership.countSeats(seat -> isMatching(seat, source))
+                < Quorum.getDataMajority(membership);
+    if (isNeeded && !obstacles.contains(RecoveryObstacle.Kind.OTHER_HISTORY)) {
       return Optional.empty();
     }
+    GroupStatus status = GroupAnalysis.analyze(view);
     return Optional.of(
-        stopped.isEmpty() || hasOtherHistory
-            ? "group %s, which is not known to need a forced recovery: %s"
-                .formatted(view.group(), GroupAnalysis.analyze(view).reason())
-            : "%s to start, with which group %s may recover without loss%s"
-                .formatted(StatusText.formatNames(stopped), view.group(), LOST_MEMBER_ADVICE));
+        "group %s, which is not known to need a forced recovery: %s %s"
+            .formatted(view.group(), status.reason(), status.advice()));
   }
 
   /** The obstacle of a shorter log may predate the start of {@code source}. */
@@ -120,7 +111,9 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
 
   /** Includes names outside the membership, which may be older than a {@code replace-member}. */
   private List<Observation> findUnnamed(Predicate<Observation> condition) {
-    return view.observations().stream()
+    return Stream.concat(
+            view.findDataObservations(_ -> true).stream(), view.observations().stream())
+        .distinct()
         .filter(observation -> !view.layout().isWitness(observation.name()))
         .filter(observation -> !lostMembers.contains(observation.name()))
         .filter(observation -> observation.address() != null || hasSeat(observation.name()))

@@ -266,9 +266,11 @@ public final class GroupAnalysis {
               "Restart its members on their latest volumes." + forceRecovery);
       case OTHER_HISTORY ->
           new Explanation(
-              "The volumes of " + names + " hold another history of this group.",
-              "Keep the history that served last, and restart the members that hold the other"
-                  + " on their earlier volumes, or on empty ones. Keep their present volumes.");
+              "Its volumes hold different histories: "
+                  + HistoryText.describeHistories(responders)
+                  + ".",
+              "Keep the history that served last. An interrupted force-recover leaves one of a higher epoch that never served."
+                  + " Restart the holders of the others on empty volumes, and keep their present ones.");
       case YIELDING, IN_PROGRESS ->
           new Explanation(
               "It is electing a leader or recovering: " + obstacle.detail() + ".",

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -55,7 +56,7 @@ class ForcedRecoveryTest {
         .doesNotContain("force-recover");
     assertThat(status.waitingFor()).containsExactly(getMember(2).name);
     assertThat(new ForcedRecovery(cluster.client, Set.of()).findEligibleGroups()).isEmpty();
-    assertNotForced("orders-0-2 to start");
+    assertNotForced("orders-0-2, which may have the best log");
     assertThat(recoverGroup("orders-0-2")).contains("serves a new history");
   }
 
@@ -98,6 +99,37 @@ class ForcedRecoveryTest {
     wipeMembers(2, 3, 4);
     getMember(1).failureKind = kind;
     assertNotForced("orders-0-1, which may have the best log");
+  }
+
+  @Test
+  void waitsForAStoppedMemberEvenIfItsVolumeCouldNotCompleteAMajority() {
+    wipeMembers(2, 3, 4);
+    getMember(1).running = false;
+
+    assertNotForced("orders-0-1, which may have the best log");
+    assertThat(new ForcedRecovery(cluster.client, Set.of(getMember(1).name)).findEligibleGroups())
+        .contains(GROUP);
+  }
+
+  @Test
+  void doesNotForceAGroupThatNeedsOnlyADeclaration() {
+    setObstacle(RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
+    getMember(2).running = false;
+
+    assertThatThrownBy(() -> recoverGroup("orders-0-2")).hasMessageContaining("declare-lost");
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void statusListsEveryHistoryWithItsHolders() {
+    getMember(0).history = getMember(0).history.advanceToEpoch(1, new Random(1));
+    getMember(0).lastIndex = 7;
+    getMember(0).obstacle =
+        new RecoveryObstacle(RecoveryObstacle.Kind.OTHER_HISTORY, List.of(getMember(2).name), "");
+
+    assertThat(cluster.client.getGroupStatus(GROUP).reason())
+        .contains("epoch 1 with a log up to index 7 on orders-0-0;")
+        .contains("index 100000 on orders-0-1, orders-0-2, orders-0-3, orders-0-4");
   }
 
   @Test

@@ -21,12 +21,14 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,8 +114,7 @@ class RecoveryOperationsTest {
             Seat.createAbsent(new MemberName("orders-0-9"), MemberKind.DATA));
     cluster.getProcess("orders-0-4").lastIndex++;
 
-    new ForcedRecovery(
-            cluster.client, Set.of(new MemberName("orders-0-2"), new MemberName("orders-0-9")))
+    createForcedRecovery("orders-0-9")
         .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {});
 
     assertThat(cluster.sentActions.getFirst().target().value()).isEqualTo("orders-0-4");
@@ -129,7 +130,8 @@ class RecoveryOperationsTest {
     List.of(0, 1, 2, 4).forEach(index -> cluster.stopProcess("orders-0-" + index));
 
     assertThatThrownBy(() ->
-            createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
+            createForcedRecovery("orders-0-0", "orders-0-1", "orders-0-4", "orders-0-9")
+                .recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {}))
         .hasMessageContaining("the log of orders-0-3 ends before replace-member added it");
   }
 
@@ -223,7 +225,7 @@ class RecoveryOperationsTest {
 
   @Test
   void leavesServingAndMerelyWaitingGroupsAlone() {
-    ForcedRecovery recovery = createForcedRecovery();
+    ForcedRecovery recovery = new ForcedRecovery(cluster.client, Set.of());
 
     assertThat(recovery.findEligibleGroups()).isEmpty();
     assertThat(
@@ -235,9 +237,17 @@ class RecoveryOperationsTest {
     assertThat(cluster.sentActions).isEmpty();
   }
 
-  private ForcedRecovery createForcedRecovery() {
+  /** Makes both waiting groups lack writes, and names their stopped members and {@code others}. */
+  private ForcedRecovery createForcedRecovery(String... others) {
+    var obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK, List.of(), "");
+    for (GroupId group : List.of(GROUP, new GroupId(1))) {
+      cluster.getProcesses(group).forEach(process -> process.obstacle = obstacle);
+    }
     return new ForcedRecovery(
-        cluster.client, Set.of(new MemberName("orders-0-2"), new MemberName("orders-1-4")));
+        cluster.client,
+        Stream.concat(Stream.of("orders-0-2", "orders-1-4"), Stream.of(others))
+            .map(MemberName::new)
+            .collect(Collectors.toSet()));
   }
 
   private List<LossDeclarer.Outcome> declareLost(String... names) {

@@ -1,0 +1,96 @@
+package io.rejoindb.acceptance.faults;
+
+import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
+import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
+import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.Commands;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.Volumes;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator interrupts {@code force-recover} from a stale copy, and finds the intact volumes. */
+@Execution(ExecutionMode.CONCURRENT)
+class AbandonedForceRecoverTest {
+  /** A forced recovery waits this long for the stopped member, which lets the test interrupt it. */
+  private static final Map<String, Object> SETTINGS =
+      Map.of(
+          "timing.witness_delay", "10m", "timing.election_timeout", "1s", "leaders.warm_up", false);
+
+  /** Other groups learn a commit position within a second. */
+  private static final Duration WATERMARK_DELAY = Duration.ofSeconds(3);
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @ParameterizedTest(name = "{0} groups of {1}, {2} witnesses")
+  @CsvSource({"1, 5, 1", "2, 3, 0"})
+  void theIntactVolumesServeAndOutlastTheAbandonedOne(
+      int groupCount, int groupSize, int witnessCount) throws Exception {
+    var layout = new ClusterLayout("orders", groupCount, groupSize, witnessCount);
+    LocalCluster cluster = clusters.start(clusters.create(layout, 0, SETTINGS));
+    Volumes volumes = cluster.getVolumes();
+    List<MemberName> members = layout.getMembers(GROUP);
+    List<MemberName> processes = layout.getProcesses(List.of(GROUP));
+    MemberName source = members.getFirst();
+    cluster.getProcess(source).stop();
+    Path staleVolume = volumes.copyIdleVolume(source, volumes.getVolume(source));
+    cluster.start(source).waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+    cluster.waitUntilHealthy();
+    clusters.connect(cluster).execute(Commands.set(KEY, "before"));
+
+    cluster.kill(processes);
+    Map<MemberName, Path> intactVolumes = new HashMap<>();
+    for (MemberName name : members.subList(0, groupSize - 1)) {
+      intactVolumes.put(name, volumes.getVolume(name));
+      volumes.attachVolume(
+          name, name.equals(source) ? staleVolume : volumes.createEmptyVolume(name));
+    }
+    List<MemberName> running =
+        processes.stream().filter(name -> !name.equals(members.getLast())).toList();
+    cluster.start(running);
+    try (Cli _ =
+        Cli.start(
+            "force-recover",
+            "--config",
+            cluster.getConfig().getFile(),
+            "--group",
+            GROUP,
+            "--lost-member",
+            members.getLast(),
+            "--accept-data-loss")) {
+      cluster.getProcess(source).waitForEvent("FORCED_RECOVERY", LocalCluster.TIMEOUT);
+      Thread.sleep(WATERMARK_DELAY);
+      cluster.kill(running);
+    }
+
+    for (MemberName name : intactVolumes.keySet()) {
+      volumes.attachVolume(name, intactVolumes.get(name));
+    }
+    cluster.start(processes);
+    cluster.waitUntilHealthy();
+    assertValue(clusters.connect(cluster), KEY, "before");
+    clusters.connect(cluster).execute(Commands.set(KEY, "after"));
+
+    cluster.getProcess(source).stop();
+    volumes.attachVolume(source, staleVolume);
+    cluster.start(source).waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+    cluster.waitUntilHealthy();
+    assertThat(processes)
+        .noneMatch(name -> cluster.getProcess(name).hasLoggedEvent("HISTORY_REPLACED"));
+    assertValue(clusters.connect(cluster), KEY, "after");
+  }
+}
