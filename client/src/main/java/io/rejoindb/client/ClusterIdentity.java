@@ -77,7 +77,6 @@ final class ClusterIdentity {
   }
 
   private void advanceWatermark(Watermark watermark) {
-    watermarks.merge(
-        watermark.groupId(), watermark, (current, next) -> next.isAfter(current) ? next : current);
+    watermarks.merge(watermark.groupId(), watermark, Watermark::merge);
   }
 }

@@ -33,6 +33,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeDecoderTest {
+  /** The mark in the metadata row, and the optional field before it. */
+  private static final int MARK_BYTES = 24;
+
   private static final String LARGE_VALUE = "x".repeat(3 * ChunkedValue.CHUNK_BYTES);
 
   private final MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
@@ -155,7 +158,7 @@ class ChangeDecoderTest {
       each.executeRequest(List.of(commands.split(";", -1)));
     }
     assertThat(group.commitEntry().length - released.commitEntry().length)
-        .isEqualTo(expectedExtraBytes);
+        .isEqualTo(MARK_BYTES + expectedExtraBytes);
   }
 
   @Test

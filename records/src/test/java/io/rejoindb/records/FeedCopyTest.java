@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.BatchBuilder;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.memory.MemoryUse;
@@ -96,7 +97,14 @@ class FeedCopyTest {
     LogPosition start = group.log.getLast().position();
     cursor =
         new FeedCursor.Stream(
-            new GroupId(0), 0, new HistoryId(new UUID(0, 0)), start, start, SlotSet.ALL, null);
+            new GroupId(0),
+            0,
+            new HistoryId(new UUID(0, 0)),
+            start,
+            EntryMark.NONE,
+            start,
+            SlotSet.ALL,
+            null);
   }
 
   private ChangeBatch.State readBatch(@Nullable Integer copySlot) {

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.BatchBuilder;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedRequest;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryBudget;
@@ -35,6 +36,7 @@ class FeedMemoryTest {
     replica.heldPools.add(Workers.Pool.CHANGE_FEED);
 
     requestLargeChange(budget);
+    replica.runHeldTask(); // Checks the cursor's mark.
 
     assertThat(budget.getReservedBytes()).isGreaterThanOrEqualTo(VALUE_BYTES);
   }
@@ -118,6 +120,6 @@ class FeedMemoryTest {
 
   private FeedCursor.Stream createCursor(LogPosition start) {
     return new FeedCursor.Stream(
-        new GroupId(0), 0, replica.history.id(), start, start, SlotSet.ALL, null);
+        new GroupId(0), 0, replica.history.id(), start, EntryMark.NONE, start, SlotSet.ALL, null);
   }
 }

@@ -104,6 +104,11 @@ final class SteppedCluster {
       startHistory(entryCount, History.createRestored(1, random));
     }
 
+    /** Starts as from copies of the volumes with the first {@code entryCount} entries. */
+    void rollBack(int entryCount) {
+      startHistory(entryCount, replica.history);
+    }
+
     private void startHistory(int entryCount, History history) {
       SteppedReplica lost = replica;
       startReplica(GroupFormat.LATEST);

@@ -203,6 +203,12 @@ final class SteppedReplica implements ServingPort, Workers {
     return results;
   }
 
+  /** Runs the oldest held task, but none that follows from it. */
+  void runHeldTask() {
+    workerTasks.removeFirst().getValue().run();
+    runUntilIdle();
+  }
+
   void deliverResults(List<Runnable> results) {
     results.forEach(loop::execute);
     runUntilIdle();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.ClientBuilder;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
@@ -28,8 +29,10 @@ import io.rejoindb.server.transport.TestCertificates;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.load.ClusterClients;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +110,39 @@ class JavaClientTest {
     assertRejected(client, Commands.get("counter"), "ROLLEDBACK");
     assertRejected(client, Commands.increment("counter", 1), "ROLLEDBACK");
     assertThat(clusters.connect(cluster).execute(Commands.get("counter"))).isEmpty();
+  }
+
+  /** The copies are taken from stopped members, so both timelines continue in the same term. */
+  @Test
+  void watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten() throws Exception {
+    LocalCluster cluster = clusters.start(1, 0);
+    cluster.killAll();
+    Map<MemberName, Path> copies = new HashMap<>();
+    for (MemberName member : cluster.getLocalNames()) {
+      Path volume = cluster.getVolumes().getVolume(member);
+      copies.put(member, cluster.getVolumes().copyIdleVolume(member, volume));
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    RejoinClient client = clusters.connect(cluster);
+    IntStream.range(0, 50).forEach(_ -> client.execute(Commands.increment("counter", 1)));
+    String cursor = client.openFeed(ChangeFeed.Start.NOW).getCursor();
+    Conditions.waitUntil(
+        "the watermark",
+        () -> client.getWatermarks().stream().anyMatch(seen -> seen.commitIndex() >= 50));
+
+    cluster.killAll();
+    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
+      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    RejoinClient other = clusters.connect(cluster);
+    IntStream.range(0, 200).forEach(_ -> other.execute(Commands.increment("other", 1)));
+
+    assertRejected(client, Commands.get("counter"), "ROLLEDBACK");
+    assertThatThrownBy(() -> other.resumeFeed(cursor).poll(LocalCluster.TIMEOUT))
+        .hasMessageContaining("CURSORINVALID");
   }
 
   @Test

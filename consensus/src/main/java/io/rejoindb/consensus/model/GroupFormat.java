@@ -18,8 +18,11 @@ public record GroupFormat(int number) {
   /** Chunks and token results name their slot, and an entry yields its logical changes. */
   public static final GroupFormat SLOT_TAGS = new GroupFormat(4);
 
+  /** Each data entry has a mark that tells its timeline from one that a rollback has lost. */
+  public static final GroupFormat ENTRY_MARKS = new GroupFormat(5);
+
   /** The highest format that this build supports. It supports all lower ones too. */
-  public static final GroupFormat LATEST = SLOT_TAGS;
+  public static final GroupFormat LATEST = ENTRY_MARKS;
 
   /** Returns whether this build supports the format with {@code number}. */
   public static boolean isSupported(int number) {

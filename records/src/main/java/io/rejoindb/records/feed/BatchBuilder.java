@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowView;
@@ -37,6 +38,7 @@ public final class BatchBuilder {
   private final List<CommittedTransaction> transactions = new ArrayList<>();
 
   private LogPosition position;
+  private EntryMark mark;
   private LogPosition stagingStart;
   private SlotSet slots;
   private @Nullable CopyPosition copy;
@@ -60,6 +62,7 @@ public final class BatchBuilder {
     this.start = start;
     this.memory = memory;
     position = start.position();
+    mark = start.mark();
     decoderPosition = position;
     stagingStart = start.stagingStart();
     slots = start.slots();
@@ -138,6 +141,7 @@ public final class BatchBuilder {
             start.streamRevision(),
             start.historyId(),
             position,
+            mark,
             stagingStart,
             slots,
             copy),
@@ -194,6 +198,9 @@ public final class BatchBuilder {
     }
     if (entry.changesStaging()) {
       stagingStart = position;
+    }
+    if (entry.mark().isPresent()) {
+      mark = entry.mark();
     }
     return true;
   }

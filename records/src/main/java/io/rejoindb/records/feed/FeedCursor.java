@@ -4,6 +4,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.records.keyspace.EntryMark;
 import org.jspecify.annotations.Nullable;
 
 /** Where a consumer continues in one group. Clients see it as opaque text. */
@@ -19,6 +20,7 @@ public sealed interface FeedCursor {
    * A position in a stream.
    *
    * @param streamRevision the revision of the group's ownership that starts the stream
+   * @param mark that of the last entry up to {@code position} that the consumer has seen
    * @param slots those that the group owned at {@code position}
    * @param stagingStart precedes the chunks of every value that a later entry stores
    * @param copy how far the existing records have been copied; null if none remain
@@ -28,6 +30,7 @@ public sealed interface FeedCursor {
       long streamRevision,
       HistoryId historyId,
       LogPosition position,
+      EntryMark mark,
       LogPosition stagingStart,
       SlotSet slots,
       @Nullable CopyPosition copy)

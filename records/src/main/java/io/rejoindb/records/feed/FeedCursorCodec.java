@@ -7,6 +7,7 @@ import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.storage.disk.Checksums;
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The text of a cursor: URL-safe Base64 of a checksum, a format version and the fields. */
 public final class FeedCursorCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** That of a cursor without a mark, which an earlier build can read during an upgrade. */
+  private static final int UNMARKED_VERSION = 1;
 
   /** Suffices for a group that owns every other slot. */
   private static final int MAX_TEXT_LENGTH = 128 << 10;
@@ -46,7 +50,8 @@ public final class FeedCursorCodec {
   }
 
   private static void writeCursor(Encoder out, FeedCursor cursor) {
-    out.writeByte(FORMAT_VERSION);
+    EntryMark mark = cursor instanceof FeedCursor.Stream stream ? stream.mark() : EntryMark.NONE;
+    out.writeByte(mark.isPresent() ? FORMAT_VERSION : UNMARKED_VERSION);
     ValueCodec.writeGroupId(out, cursor.group());
     out.writeBoolean(cursor instanceof FeedCursor.Handoff);
     switch (cursor) {
@@ -58,6 +63,10 @@ public final class FeedCursorCodec {
         out.writeLong(stream.streamRevision());
         ValueCodec.writeHistoryId(out, stream.historyId());
         ValueCodec.writePosition(out, stream.position());
+        if (mark.isPresent()) {
+          out.writeLong(mark.writerId());
+          out.writeLong(mark.number());
+        }
         ValueCodec.writePosition(out, stream.stagingStart());
         out.writeList(stream.slots().ranges(), OwnershipRows::encodeRange);
         out.writeNullable(
@@ -72,9 +81,9 @@ public final class FeedCursorCodec {
 
   private static FeedCursor readCursor(Decoder in) {
     int version = in.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < UNMARKED_VERSION || version > FORMAT_VERSION) {
       throw new CommandException(
-          "CURSORINVALID the cursor has format version %d, expected %d"
+          "CURSORINVALID the cursor has format version %d, expected up to %d"
               .formatted(version, FORMAT_VERSION));
     }
     GroupId group = ValueCodec.readGroupId(in);
@@ -85,6 +94,9 @@ public final class FeedCursorCodec {
             in.readLong(),
             ValueCodec.readHistoryId(in),
             ValueCodec.readPosition(in),
+            version == UNMARKED_VERSION
+                ? EntryMark.NONE
+                : new EntryMark(in.readLong(), in.readLong()),
             ValueCodec.readPosition(in),
             new SlotSet(in.readList(OwnershipRows::decodeRange)),
             in.readNullable(_ -> new CopyPosition(new RowKey(in.readBytes()), in.readLong())));

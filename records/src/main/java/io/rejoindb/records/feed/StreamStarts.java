@@ -13,10 +13,12 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.ChangeDecoder.DecodedEntry;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowCursor;
@@ -75,6 +77,7 @@ public final class StreamStarts {
             start == null ? 0 : start.getRevision(),
             session.history().id(),
             new LogPosition(session.term(), snapshot.getAppliedIndex()),
+            Timeline.readLastMark(snapshot),
             new LogPosition(session.term(), stagingStart),
             ownership.getOwnedSlots(),
             copySlot == null ? null : CopyPosition.ofSlot(copySlot));
@@ -120,6 +123,7 @@ public final class StreamStarts {
                 start.getRevision(),
                 start.historyId,
                 start.position,
+                EntryMark.NONE,
                 start.position,
                 SlotSet.EMPTY,
                 null)
@@ -128,6 +132,7 @@ public final class StreamStarts {
                 0,
                 historyId,
                 LogPosition.ZERO,
+                EntryMark.NONE,
                 LogPosition.ZERO,
                 settings == null ? SlotSet.ALL : new SlotSet(settings.ownedSlots()),
                 null);
@@ -156,7 +161,12 @@ public final class StreamStarts {
     return start == null || start.getRevision() <= streamRevision
         ? entry
         : new DecodedEntry(
-            entry.timeMillis(), List.of(), entry.changesStaging(), start.previous, null);
+            entry.timeMillis(),
+            entry.mark(),
+            List.of(),
+            entry.changesStaging(),
+            start.previous,
+            null);
   }
 
   private static Start decodeStart(byte[] row) {

@@ -55,6 +55,7 @@ public final class ChangeDecoder {
    */
   public record DecodedEntry(
       long timeMillis,
+      EntryMark mark,
       List<CommittedTransaction> transactions,
       boolean changesStaging,
       @Nullable SlotOwnership ownership,
@@ -101,6 +102,7 @@ public final class ChangeDecoder {
             .toList();
     return new DecodedEntry(
         entry.timeMillis,
+        entry.mark,
         transactions,
         entry.changesStaging,
         entry.ownership,
@@ -224,6 +226,7 @@ public final class ChangeDecoder {
   private final class EntryDecoder extends ChunkCollector {
     final List<List<Change>> transactions = new ArrayList<>();
     long timeMillis;
+    EntryMark mark = EntryMark.NONE;
     @Nullable SlotOwnership ownership;
     byte @Nullable [] streamStartRow;
 
@@ -251,7 +254,9 @@ public final class ChangeDecoder {
       } else if (isFieldRow(key)) {
         transaction.fieldRows.put(key, Optional.ofNullable(value));
       } else if (key.equals(RowKeys.METADATA)) {
-        timeMillis = KeyspaceMetadata.decode(value).clockMillis;
+        KeyspaceMetadata metadata = KeyspaceMetadata.decode(value);
+        timeMillis = metadata.clockMillis;
+        mark = metadata.mark;
       } else if (value != null && key.equals(OwnershipRows.CONTENT_KEY)) {
         ownership = Decoder.decode(ByteBuffer.wrap(value), OwnershipRows::decodeOwnership);
       } else if (OwnershipRows.STREAM_STARTS.contains(key)) {

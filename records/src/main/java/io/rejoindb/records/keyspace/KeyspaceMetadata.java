@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.store.RowReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable content of the metadata row, which every log entry rewrites. */
@@ -22,9 +23,12 @@ final class KeyspaceMetadata {
 
   /**
    * The upper bound of the entry's time if the group's clocks disagreed, or 0. The row has it only
-   * then, and earlier builds ignore it.
+   * then or before a {@link #mark}, and earlier builds ignore it.
    */
   long upperBoundMillis;
+
+  /** The row has it only if it is present. */
+  EntryMark mark = EntryMark.NONE;
 
   // The versions above the first of these, up to the second, are not allocated. They are not
   // stored.
@@ -63,19 +67,26 @@ final class KeyspaceMetadata {
       metadata.tokenGenerationAgeMillis = source.getLong();
       metadata.tokenGenerationBytes = source.getLong();
       metadata.upperBoundMillis = source.hasRemaining() ? source.getLong() : 0;
+      if (source.hasRemaining()) {
+        metadata.mark = new EntryMark(source.getLong(), source.getLong());
+      }
     }
     return metadata;
   }
 
   byte[] encode() {
     ByteBuffer row =
-        ByteBuffer.allocate(ENCODED_SIZE + (upperBoundMillis == 0 ? 0 : Long.BYTES))
+        ByteBuffer.allocate(ENCODED_SIZE + 3 * Long.BYTES)
             .putLong(keyCount)
             .putLong(lastVersion)
             .putLong(clockMillis)
             .putLong(tokenGeneration)
             .putLong(tokenGenerationAgeMillis)
             .putLong(tokenGenerationBytes);
-    return (upperBoundMillis == 0 ? row : row.putLong(upperBoundMillis)).array();
+    if (mark.isPresent()) {
+      return row.putLong(upperBoundMillis).putLong(mark.writerId()).putLong(mark.number()).array();
+    }
+    int length = ENCODED_SIZE + (upperBoundMillis == 0 ? 0 : Long.BYTES);
+    return Arrays.copyOf(row.putLong(upperBoundMillis).array(), length);
   }
 }

@@ -43,6 +43,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private boolean startsHistory;
   private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
+  private Timeline timeline = new Timeline(List.of(), EntryMark.NONE);
+  private long writerId;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
@@ -60,6 +62,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     this(overlay, tokenPolicy, new OwnershipCache());
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
+    timeline = Timeline.read(overlay);
   }
 
   KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy, OwnershipCache ownershipCache) {
@@ -78,6 +81,16 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   public void enterTerm(Term term) {
     VersionEpochs.enterTerm(term, overlay, metadata);
     unloggedTerm = term;
+  }
+
+  /** Sets the {@link EntryMark#writerId} of the session's entries. */
+  public void setWriterId(long writerId) {
+    this.writerId = writerId;
+  }
+
+  /** Returns the timeline up to the last sealed entry. */
+  public Timeline getTimeline() {
+    return timeline;
   }
 
   /**
@@ -111,6 +124,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     if (unloggedTerm != null) {
       VersionEpochs.writeTerm(unloggedTerm, overlay);
       unloggedTerm = null;
+    }
+    if (getFormat().isAtLeast(GroupFormat.ENTRY_MARKS)) {
+      timeline = timeline.addEntry(writerId, overlay);
+      metadata.mark = timeline.last();
     }
     overlay.putRow(RowKeys.METADATA, metadata.encode());
     return overlay.sealEntry(getFormat());

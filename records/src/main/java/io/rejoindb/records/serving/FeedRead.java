@@ -14,6 +14,7 @@ import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.feed.ChangeBatch;
@@ -66,7 +67,7 @@ final class FeedRead {
       if (!isPassed) {
         finish(Request.Outcome.NOT_LEADER);
       } else if (arguments.cursor() instanceof FeedCursor.Stream cursor) {
-        queryEntries(new BatchBuilder(cursor, arguments.copySlot(), memory));
+        readSnapshot(LogIndex.ZERO, snapshot -> resumeStream(cursor, snapshot));
       } else if (arguments.cursor() instanceof FeedCursor.Handoff handoff) {
         readSnapshot(LogIndex.ZERO, snapshot -> resolveHandoff(handoff, snapshot));
       } else {
@@ -79,6 +80,13 @@ final class FeedRead {
                     snapshot.getValue(RowKeys.STAGED_VALUES)));
       }
     });
+  }
+
+  private void resumeStream(FeedCursor.Stream cursor, RowView snapshot) {
+    if (!Timeline.read(snapshot).contains(cursor.mark())) {
+      throw createOtherHistoryError();
+    }
+    queryEntries(new BatchBuilder(cursor, arguments.copySlot(), memory));
   }
 
   private void resolveHandoff(FeedCursor.Handoff handoff, RowView snapshot) {
@@ -153,11 +161,14 @@ final class FeedRead {
           throw new CommandException(
               "CURSOREXPIRED no reachable member of group %s still has the changes after the cursor"
                   .formatted(arguments.group()));
-      case EntryQueryResult.Failure.OTHER_HISTORY ->
-          throw new CommandException(
-              "CURSORINVALID the cursor is from another cluster, or from before a forced recovery or restore of group "
-                  + arguments.group());
+      case EntryQueryResult.Failure.OTHER_HISTORY -> throw createOtherHistoryError();
     }
+  }
+
+  private CommandException createOtherHistoryError() {
+    return new CommandException(
+        "CURSORINVALID the cursor is from another cluster, or from before a forced recovery, restore or rollback of group "
+            + arguments.group());
   }
 
   private void continueBatch(BatchBuilder batch) {

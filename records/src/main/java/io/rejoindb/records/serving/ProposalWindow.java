@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RowOverlay;
 import java.util.ArrayDeque;
@@ -156,6 +157,7 @@ final class ProposalWindow {
   private final class Callback implements ProposalCallback {
     private final Proposal proposal;
     private final long lastVersion;
+    private final Timeline timeline = keyspace.getTimeline();
 
     Callback(Proposal proposal, long lastVersion) {
       this.lastVersion = lastVersion;
@@ -164,6 +166,7 @@ final class ProposalWindow {
 
     @Override
     public void onCommitted(LogPosition position) {
+      context.committedTimeline().set(timeline);
       proposal.reportResult(WriteResult.COMMITTED);
       context
           .writerLoop()

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
@@ -489,8 +490,13 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     @Override
     public void onConfirmed(LogIndex readIndex) {
       loop.execute(() -> {
-        sessionCheck.verifyWatermark(watermark, session.history(), readIndex);
-        resumeSubmission();
+        Timeline timeline = service.findTimeline();
+        if (timeline == null || !session.equals(service.findSession())) {
+          scheduleResubmission();
+        } else {
+          sessionCheck.verifyWatermark(watermark, session.history(), readIndex, timeline);
+          resumeSubmission();
+        }
       });
     }
 

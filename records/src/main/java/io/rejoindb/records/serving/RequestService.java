@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.OwnershipCache;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RowStore;
 import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.records.store.StoreException;
 import io.rejoindb.records.store.StoreLease;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,7 @@ public final class RequestService {
                 store,
                 applySignal,
                 new OwnershipCache(),
+                new AtomicReference<>(),
                 writerLoop,
                 workers,
                 onFailure),
@@ -115,6 +118,12 @@ public final class RequestService {
   public @Nullable ServingSession findSession() {
     ActiveSession current = activeSession;
     return current == null ? null : current.context.session();
+  }
+
+  /** Returns a timeline with every acknowledged write, or null unless this replica serves. */
+  public @Nullable Timeline findTimeline() {
+    ActiveSession current = activeSession;
+    return current == null ? null : current.context.committedTimeline().get();
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.resp.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +45,19 @@ public final class SessionCheck {
     ServingSession session = context.session();
     if (unverifiedWatermark != null
         && unverifiedWatermark.isReachedBy(
-            session.history(), session.startIndex().max(context.store().getAppliedIndex()))) {
+            session.history(),
+            session.startIndex().max(context.store().getAppliedIndex()),
+            context.committedTimeline().get())) {
       unverifiedWatermark = null;
     }
   }
 
   /** Decides the check of {@code watermark}, unless the client has replaced it. */
-  void verifyWatermark(ClientWatermark watermark, History history, LogIndex confirmedIndex) {
+  void verifyWatermark(
+      ClientWatermark watermark, History history, LogIndex confirmedIndex, Timeline timeline) {
     if (watermark.equals(unverifiedWatermark)) {
       unverifiedWatermark = null;
-      error = watermark.findRollbackError(history, confirmedIndex);
+      error = watermark.findRollbackError(history, confirmedIndex, timeline);
     }
   }
 }

@@ -2,12 +2,19 @@ package io.rejoindb.records.serving;
 
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.OwnershipCache;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowStore;
 import io.rejoindb.records.store.RowView;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** What the parts of one serving session get from their host. Any thread may use it. */
+/**
+ * What the parts of one serving session get from their host. Any thread may use it.
+ *
+ * @param committedTimeline covers every acknowledged write; null until the writer has started
+ */
 record SessionContext(
     ServingSession session,
     ServingOptions options,
@@ -15,6 +22,7 @@ record SessionContext(
     RowStore store,
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
+    AtomicReference<@Nullable Timeline> committedTimeline,
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {

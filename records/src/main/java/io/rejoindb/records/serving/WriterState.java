@@ -18,6 +18,9 @@ record WriterState(
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
     keyspace.enterTerm(context.session().term());
+    // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.
+    keyspace.setWriterId(context.writerLoop().getNanos());
+    context.committedTimeline().set(keyspace.getTimeline());
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
     return new WriterState(keyspace, overlay, meter, rows);

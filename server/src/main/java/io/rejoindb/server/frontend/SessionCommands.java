@@ -5,6 +5,8 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.keyspace.EntryMark;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.frontend.LocalCommand.Kind;
@@ -25,10 +27,7 @@ final class SessionCommands {
         LocalCommand.create(
             "rj.standby", 1, Kind.NO_TRANSACTION, (client, _) -> executeStandby(client)),
         new LocalCommand(
-            "rj.watermark",
-            1,
-            Kind.NO_TRANSACTION,
-            (client, _) -> executeWatermark(client.context)));
+            "rj.watermark", 1, Kind.NO_TRANSACTION, (client, _) -> executeWatermark(client)));
   }
 
   /** {@code RJ.SESSION cluster-id [group [history-id epoch index]]}. */
@@ -59,10 +58,17 @@ final class SessionCommands {
   }
 
   private static ClientWatermark parseWatermark(LocalArguments arguments) {
+    String[] parts = arguments.getKeyword(3).split("\\.", -1);
+    if (parts.length != 1 && parts.length != 3) {
+      throw new IllegalArgumentException("history-id has " + parts.length + " parts");
+    }
     return new ClientWatermark(
-        new HistoryId(UUID.fromString(arguments.getKeyword(3))),
+        new HistoryId(UUID.fromString(parts[0])),
         Integer.parseInt(arguments.getKeyword(4)),
-        new LogIndex(Long.parseLong(arguments.getKeyword(5))));
+        new LogIndex(Long.parseLong(arguments.getKeyword(5))),
+        parts.length == 1
+            ? EntryMark.NONE
+            : new EntryMark(Long.parseLong(parts[1]), Long.parseLong(parts[2])));
   }
 
   private static Reply executeStandby(ClientState client) {
@@ -74,16 +80,37 @@ final class SessionCommands {
         : Reply.bulk(standby.address().host() + ":" + standby.address().port());
   }
 
-  private static Exchange executeWatermark(FrontendContext context) {
+  private static Exchange executeWatermark(ClientState client) {
+    FrontendContext context = client.context;
+    ClientWatermark seen = client.sessionCheck.findWatermark();
     return Exchange.ofOrderedReply(() ->
-        context.replica().fetchWatermark().thenApply(watermark -> toReply(context, watermark)));
+        context
+            .replica()
+            .fetchWatermark()
+            .thenApply(watermark -> toReply(context, watermark, seen)));
   }
 
-  private static Reply toReply(FrontendContext context, Optional<Watermark> watermark) {
+  /**
+   * Returns the history id and a mark, as text that is opaque to clients. The client keeps the mark
+   * that it has {@code seen}, unless this is a leader that has that entry.
+   */
+  private static String formatHistory(
+      FrontendContext context, HistoryId historyId, @Nullable ClientWatermark seen) {
+    Timeline timeline = context.requests().findTimeline();
+    EntryMark seenMark =
+        seen != null && seen.historyId().equals(historyId) ? seen.mark() : EntryMark.NONE;
+    EntryMark mark = timeline != null && timeline.contains(seenMark) ? timeline.last() : seenMark;
+    return historyId + (mark.isPresent() ? "." + mark.writerId() + "." + mark.number() : "");
+  }
+
+  private static Reply toReply(
+      FrontendContext context, Optional<Watermark> watermark, @Nullable ClientWatermark seen) {
     return Reply.array(
         Reply.bulk(context.clusterId().toString()),
         Reply.integer(context.topology().getOwnGroup().value()),
-        watermark.map(value -> Reply.bulk(value.historyId().toString())).orElse(Reply.NULL),
+        watermark
+            .map(value -> Reply.bulk(formatHistory(context, value.historyId(), seen)))
+            .orElse(Reply.NULL),
         Reply.integer(watermark.map(Watermark::epoch).orElse(0)),
         Reply.integer(watermark.map(value -> value.position().index().value()).orElse(0L)));
   }

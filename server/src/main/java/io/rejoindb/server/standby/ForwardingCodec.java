@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.records.serving.ForwardedReply;
 import io.rejoindb.records.serving.ForwardedRequest;
@@ -19,19 +20,34 @@ import io.rejoindb.resp.RespVersion;
 import io.rejoindb.server.transport.WireFields;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames of a forwarding connection. Decoders throw an unchecked exception on malformed input.
  */
 final class ForwardingCodec {
+  private static final byte NO_WATERMARK = 0;
+  private static final byte WATERMARK_WITHOUT_MARK = 1;
+
+  /** Only a group of format 5 issues marks, and no earlier build serves in it. */
+  private static final byte WATERMARK_WITH_MARK = 2;
+
   private ForwardingCodec() {}
 
   static ByteBuf encodeRequest(ForwardedRequest request, ByteBuf output) {
     WireFields.writeUuid(output, request.generation().value());
     output.writeLong(request.term().value()).writeInt(request.streamId());
     ClientWatermark watermark = request.client().watermark();
-    output.writeByte(request.client().role().ordinal()).writeBoolean(watermark != null);
-    if (watermark != null) {
+    output.writeByte(request.client().role().ordinal());
+    if (watermark == null) {
+      output.writeByte(NO_WATERMARK);
+    } else {
+      EntryMark mark = watermark.mark();
+      if (mark.isPresent()) {
+        output.writeByte(WATERMARK_WITH_MARK).writeLong(mark.writerId()).writeLong(mark.number());
+      } else {
+        output.writeByte(WATERMARK_WITHOUT_MARK);
+      }
       WireFields.writeUuid(output, watermark.historyId().value());
       output.writeInt(watermark.epoch()).writeLong(watermark.index().value());
     }
@@ -48,7 +64,7 @@ final class ForwardingCodec {
         input.readInt(),
         new ForwardedRequest.ClientAttributes(
             WireFields.readEnum(input, AccessRole.values()),
-            input.readBoolean() ? readWatermark(input) : null,
+            readWatermark(input),
             input.readBoolean()),
         WireFields.readEnum(input, RespVersion.values()),
         input.readShort(),
@@ -72,9 +88,20 @@ final class ForwardingCodec {
             : null);
   }
 
-  private static ClientWatermark readWatermark(ByteBuf input) {
+  private static @Nullable ClientWatermark readWatermark(ByteBuf input) {
+    byte kind = input.readByte();
+    if (kind == NO_WATERMARK) {
+      return null;
+    }
+    EntryMark mark =
+        kind == WATERMARK_WITH_MARK
+            ? new EntryMark(input.readLong(), input.readLong())
+            : EntryMark.NONE;
     return new ClientWatermark(
-        new HistoryId(WireFields.readUuid(input)), input.readInt(), new LogIndex(input.readLong()));
+        new HistoryId(WireFields.readUuid(input)),
+        input.readInt(),
+        new LogIndex(input.readLong()),
+        mark);
   }
 
   private static List<byte[][]> readCommands(ByteBuf input) {

@@ -155,7 +155,16 @@ class HandshakeTest extends FrontendTestBase {
     String session = "RJ.SESSION " + clusterId + " 0 ";
     assertThat(client.call("RJ.WATERMARK")).isEqualTo("[" + clusterId + ", 0, nil, 0, 0]");
     client.call("SET b 1");
-    assertThat(client.call("RJ.WATERMARK")).endsWith(FakeReplica.HISTORY.id() + ", 0, 1]");
+    String watermark = client.call("RJ.WATERMARK");
+    assertThat(watermark).matches(".*, " + FakeReplica.HISTORY.id() + "\\.-?\\d+\\.1, 0, 1]");
+    String markedHistory = watermark.split(", ", -1)[2];
+    String lostHistory = FakeReplica.HISTORY.id() + ".0.1";
+
+    assertThat(client.callAll(session + markedHistory + " 0 1", "GET b"))
+        .containsExactly("OK", "1");
+    assertThat(client.callAll(session + lostHistory + " 0 1", "GET b").getLast())
+        .startsWith("-ROLLEDBACK");
+    assertThat(client.call("RJ.WATERMARK")).contains(lostHistory);
 
     assertThat(client.callAll(session + FakeReplica.HISTORY.id() + " 0 2", "SET b 2").getLast())
         .startsWith("-ROLLEDBACK");

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.records.serving.ForwardedReply;
 import io.rejoindb.records.serving.ForwardedRequest;
@@ -27,7 +28,8 @@ class ForwardingCodecTest {
   @Test
   void preservesARequest() {
     ClientWatermark watermark =
-        new ClientWatermark(new HistoryId(new UUID(3, 4)), 5, new LogIndex(6));
+        new ClientWatermark(
+            new HistoryId(new UUID(3, 4)), 5, new LogIndex(6), new EntryMark(-7, 8));
     ForwardedRequest request =
         new ForwardedRequest(
             new GenerationId(new UUID(1, 2)),
