@@ -49,7 +49,7 @@ class SampleVolumesTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
+  @ValueSource(ints = {1, 2, 4, 5})
   void checkedInVolumesOpenWhole(int formatVersion) throws Exception {
     assertOpensWhole(
         ARCHIVE_DIRECTORY.resolve("cluster-format-" + formatVersion + ".zip"), formatVersion >= 2);
