@@ -130,7 +130,8 @@ public final class ChangeFeed implements AutoCloseable {
     }
     Set<Source> sources = position.listSources();
     fetches.keySet().retainAll(sources);
-    sources.forEach(source -> fetches.computeIfAbsent(source, added -> new Fetch(added, null, -1)));
+    sources.forEach(source ->
+        fetches.computeIfAbsent(source, added -> new Fetch(added, StreamProgress.NONE, -1)));
     long laggingCount = fetches.values().stream().filter(fetch -> fetch.isLaggingRequest).count();
     long nowNanos = System.nanoTime();
     for (Fetch fetch : fetches.values()) {
@@ -155,20 +156,15 @@ public final class ChangeFeed implements AutoCloseable {
     }
     int copySlot = position.findUncopiedSlot(batch);
     if (copySlot >= 0 && copySlot != fetch.copySlot) {
-      fetches.put(source, new Fetch(source, null, copySlot));
+      fetches.put(source, new Fetch(source, StreamProgress.NONE, copySlot));
       return List.of();
     }
     position.advancePast(source, batch);
     finishedFetches.addAll(blockedFetches);
     blockedFetches.clear();
     Source next = new Source(batch.group(), batch.cursor());
-    Long reachedNanos =
-        switch (batch.state()) {
-          case CURRENT, PENDING -> Long.valueOf(fetch.startNanos);
-          case BEHIND -> fetch.reachedNanos;
-          case COPYING, ENDED -> null;
-        };
-    fetches.putIfAbsent(next, new Fetch(next, reachedNanos, -1));
+    fetches.putIfAbsent(
+        next, new Fetch(next, fetch.progress.advancePast(batch, fetch.startNanos), -1));
     return listTransactions(batch);
   }
 
@@ -192,10 +188,7 @@ public final class ChangeFeed implements AutoCloseable {
   /** The request for the next batch of one source. */
   private final class Fetch implements Callback<ChangeBatch> {
     final Source source;
-
-    /** When the stream last had no further change, or null. */
-    final @Nullable Long reachedNanos;
-
+    final StreamProgress progress;
     final int copySlot;
     boolean isStarted;
     boolean isLaggingRequest;
@@ -203,14 +196,14 @@ public final class ChangeFeed implements AutoCloseable {
     @Nullable ChangeBatch batch;
     @Nullable RejoinException failure;
 
-    Fetch(Source source, @Nullable Long reachedNanos, int copySlot) {
+    Fetch(Source source, StreamProgress progress, int copySlot) {
       this.source = source;
-      this.reachedNanos = reachedNanos;
+      this.progress = progress;
       this.copySlot = copySlot;
     }
 
     boolean hasReached(long nanoTime) {
-      return reachedNanos != null && reachedNanos - nanoTime >= 0;
+      return progress.hasReached(nanoTime);
     }
 
     void start(long nowNanos, boolean isLagging) {

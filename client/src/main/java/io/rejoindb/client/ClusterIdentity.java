@@ -63,7 +63,8 @@ final class ClusterIdentity {
     // Concurrent calls have no order, so one refused write need not stop the others.
     return List.of(
         createSessionRequest(groupId),
-        Arguments.encodeAll("CLIENT", "CAPA", "independent-writes", "group-redirects"));
+        Arguments.encodeAll(
+            "CLIENT", "CAPA", "independent-writes", "group-redirects", "feed-progress"));
   }
 
   byte[][] createSessionRequest(int groupId) {

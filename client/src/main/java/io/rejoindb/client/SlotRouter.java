@@ -49,10 +49,12 @@ final class SlotRouter {
     Set<Integer> groupIds = ranges.stream().map(GroupLayout::groupId).collect(Collectors.toSet());
     groupCount = groupIds.size();
     ranges.forEach(this::assignRange);
-    // A removed group never gets a leader again.
-    getRouters().forEach(router -> router.drainWaitingCalls(this::route));
     routersByGroup.forEach((groupId, router) -> {
-      if (!groupIds.contains(groupId)) {
+      if (groupIds.contains(groupId)) {
+        router.drainWaitingCalls(this::route);
+      } else {
+        // Only a listed group can tell the addresses of one without slots, or that it was removed.
+        router.drainWaitingCalls(call -> routersBySlot[call.slot].route(call));
         router.cancelRefresh();
       }
     });

@@ -115,7 +115,8 @@ class FeedMemoryTest {
 
   private Request createRequest(LogPosition start) {
     FeedCursor cursor = createCursor(start);
-    return Request.ofFeed(new FeedRequest(cursor.group(), cursor, 0, null), new byte[0][], 0);
+    return Request.ofFeed(
+        new FeedRequest(cursor.group(), cursor, 0, null, false), new byte[0][], 0);
   }
 
   private FeedCursor.Stream createCursor(LogPosition start) {

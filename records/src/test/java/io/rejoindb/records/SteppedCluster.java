@@ -255,7 +255,9 @@ final class SteppedCluster {
     byte[][] words = TestConnection.splitWords("RJ.CHANGES key " + cursor);
     Request request =
         Request.ofFeed(
-            FeedCommand.parseRequest(words, group.id), words, HashSlots.computeSlot(words[1]));
+            FeedCommand.parseRequest(words, group.id, true),
+            words,
+            HashSlots.computeSlot(words[1]));
     SteppedConnection connection =
         new SteppedConnection(group.replica, new MemoryBudget(1 << 26))
             .sendRequests(List.of(request));

@@ -214,6 +214,18 @@ class ChangeFeedTest {
   }
 
   @Test
+  void cursorOfARemovedGroupIsInvalid() throws Exception {
+    LocalCluster cluster = startCluster(2, Map.of());
+    ChangeFeed feed = clusters.connect(cluster).openFeed(ChangeFeed.Start.NOW);
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=0");
+    Cli.assertSucceeds("remove-group", configOption, "--group=1");
+    cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
+
+    assertThatThrownBy(() -> feed.poll(LocalCluster.TIMEOUT)).hasMessageContaining("CURSORINVALID");
+  }
+
+  @Test
   void commandContinuesAfterAPasswordRotation() throws Exception {
     LocalCluster cluster = startCluster(1, Map.of());
     RejoinClient client = clusters.connect(cluster);

@@ -34,7 +34,8 @@ public final class FeedCommand {
    * Parses the command that a member of {@code ownGroup} has received, or throws a {@link
    * CommandException}.
    */
-  public static FeedRequest parseRequest(byte[][] words, GroupId ownGroup) {
+  public static FeedRequest parseRequest(
+      byte[][] words, GroupId ownGroup, boolean reportsProgress) {
     Arguments arguments = new Arguments(COMMAND.getName(), words);
     int blockMillis = 0;
     Integer copySlot = null;
@@ -54,7 +55,8 @@ public final class FeedCommand {
         cursor == null ? ownGroup : cursor.group(),
         cursor,
         TimeUnit.MILLISECONDS.toNanos(blockMillis),
-        copySlot);
+        copySlot,
+        reportsProgress);
   }
 
   private static int parseOption(Arguments arguments, int index, int maxValue) {

@@ -78,6 +78,11 @@ public final class BatchBuilder {
     return new EntryQuery(start.historyId(), decoderPosition, MAX_BATCH_BYTES / 4, waitNanos);
   }
 
+  /** Returns the index of the last entry that the batch covers. */
+  public LogIndex getLastIndex() {
+    return position.index();
+  }
+
   public boolean isFull() {
     return isFull;
   }

@@ -175,7 +175,7 @@ final class FeedRead {
     long batchingNanos =
         Math.min(BATCHING_NANOS, arguments.blockNanos()) - (loop.getNanos() - startNanos);
     if (batch.isFull()) {
-      sendBatch(batch.buildBatch(commitIndex));
+      finishBatch(batch);
     } else if (batch.needsEntries(commitIndex)) {
       queryEntries(batch);
     } else if (batch.isCopying()) {
@@ -191,7 +191,7 @@ final class FeedRead {
       isBatchingOver = true;
       loop.scheduleTask(batchingNanos, () -> queryEntries(batch));
     } else {
-      sendBatch(batch.buildBatch(commitIndex));
+      finishBatch(batch);
     }
   }
 
@@ -231,6 +231,15 @@ final class FeedRead {
           }
         };
     context.workers().executeTask(Workers.Pool.CHANGE_FEED, guardedStep);
+  }
+
+  private void finishBatch(BatchBuilder builder) {
+    ChangeBatch batch = builder.buildBatch(commitIndex);
+    sendBatch(
+        arguments.reportsProgress()
+            ? batch.withProgress(
+                new ChangeBatch.Progress(builder.getLastIndex().value(), commitIndex.value()))
+            : batch);
   }
 
   private void sendBatch(ChangeBatch batch) {

@@ -20,12 +20,20 @@ public final class ChangeBatchCodec {
   private ChangeBatchCodec() {}
 
   public static Reply encodeBatch(ChangeBatch batch) {
-    return Reply.array(
+    List<Reply> elements = new ArrayList<>();
+    Collections.addAll(
+        elements,
         Reply.bulk(batch.cursor()),
         Reply.integer(batch.group()),
         Reply.bulk(batch.stream()),
         Reply.bulk(batch.state().name().toLowerCase(Locale.ROOT)),
         encodeList(batch.transactions(), ChangeBatchCodec::encodeTransaction));
+    ChangeBatch.Progress progress = batch.progress();
+    if (progress != null) {
+      elements.add(Reply.integer(progress.cursorIndex()));
+      elements.add(Reply.integer(progress.commitIndex()));
+    }
+    return Reply.array(elements);
   }
 
   public static ChangeBatch decodeBatch(Reply reply) {
@@ -35,7 +43,8 @@ public final class ChangeBatchCodec {
         (int) in.readLong(),
         in.readText(),
         ChangeBatch.State.valueOf(in.readText().toUpperCase(Locale.ROOT)),
-        in.readList(list -> decodeTransaction(list.readArray())));
+        in.readList(list -> decodeTransaction(list.readArray())),
+        in.remaining.hasNext() ? new ChangeBatch.Progress(in.readLong(), in.readLong()) : null);
   }
 
   private static Reply encodeTransaction(CommittedTransaction transaction) {

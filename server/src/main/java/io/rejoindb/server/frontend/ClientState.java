@@ -38,6 +38,8 @@ final class ClientState {
 
   boolean acceptsGroupRedirects;
 
+  boolean acceptsFeedProgress;
+
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
 

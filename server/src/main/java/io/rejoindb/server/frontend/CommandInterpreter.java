@@ -164,7 +164,16 @@ final class CommandInterpreter {
       return rejectWithinTransaction(FeedCommand.COMMAND.getName());
     }
     try {
-      FeedRequest request = FeedCommand.parseRequest(arguments, topology.getOwnGroup());
+      FeedRequest request =
+          FeedCommand.parseRequest(arguments, topology.getOwnGroup(), client.acceptsFeedProgress);
+      if (!request.group().equals(topology.getOwnGroup())
+          && topology.getLayout().isRemoved(request.group())) {
+        return rejectCommand(
+            Reply.error(
+                "CURSORINVALID the cursor is from group "
+                    + request.group()
+                    + ", which was removed"));
+      }
       Reply error =
           request.group().equals(topology.getOwnGroup())
               ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT, false)

@@ -104,6 +104,7 @@ final class ConnectionCommands {
       client.sequence.setIndependentWrites(true);
     }
     client.acceptsGroupRedirects |= arguments.getKeywordsFrom(2).contains("group-redirects");
+    client.acceptsFeedProgress |= arguments.getKeywordsFrom(2).contains("feed-progress");
     return Reply.OK;
   }
 
