@@ -14,6 +14,7 @@ all neighbors have answered, or a majority has and one holds a watermark. Ending
 The wait is counted from the start of the process, so that repeated rounds and other coordinators do not add their own.
 
 **Cost.** A group of a larger cluster that starts while half of its neighbors are down recovers 5 s after its members begin to listen.
+With two groups of three on a busy machine, a group that started alone had a leader after 5.5 and 5.6 s instead of 0.8 and 1.1 s; when both started, after 1.0 to 1.3 s with either build.
 A neighbor that starts later than that is still not heard: an unbounded wait would make each group depend on others.
 
 **Tests.** `NeighborDiscoveryTest`: `fetchesAtOnceFromRenamedNeighborsThatTheAddressBookLists`, `waitsForMovedNeighborsWithoutALeaderToRedial`,
