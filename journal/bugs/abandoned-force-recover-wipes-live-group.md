@@ -21,6 +21,8 @@ A volume thus carried the operator's intent for ever.
 The first version compared positions across histories. A review showed that a second `force-recover` from an abandoned volume then
 discarded the intact logs, since the abandoned membership has the latest term. Such a log must now be contained in the forced one (`FORCE_ABANDONED_HISTORY_AGAIN`).
 
+A second test found that a witness obeyed a majority whose history never committed. It keeps no copy, so it now waits for a proven leader (`ABANDON_HISTORY_OF_MAJORITY`).
+
 A serving successor still ends a serving parent. The operator accepted that loss, and the alternative is two groups that serve the same slots for good.
 
 **Cost.** Peer protocol 3 adds a field to the report. An earlier build cannot say that it is forcing, so upgraded members keep their data until it leads.

@@ -2,6 +2,7 @@ package io.rejoindb.consensus.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -13,7 +14,9 @@ import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Registers newcomers as learners. It never lets one displace a better copy, or twins thrash. */
@@ -24,6 +27,7 @@ final class Admission {
   private final Timing timing;
   private final ProgressTable followers;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
+  private final Set<GenerationId> replacedGenerations = new HashSet<>();
 
   Admission(Timers timers, ProgressTable followers) {
     this.timers = timers;
@@ -43,6 +47,7 @@ final class Admission {
             progress.getPeer().name().equals(seat.name())
                 && !progress.holds(seat)
                 && progress.isResponsive()
+                && !mayExitAsSuperseded(progress)
                 && (!occupied || progress.isCaughtUp()))
         .max(
             Comparator.comparing(
@@ -65,8 +70,13 @@ final class Admission {
             + report.generations()
             + " and its log ends at "
             + report.lastPosition();
-    if (change.tryStep(seat, admitted, 0, classifyVolume(seat, report), claim)
-        && followers.isResponsive(seat)) {
+    if (!change.tryStep(seat, admitted, 0, classifyVolume(seat, report), claim)) {
+      return;
+    }
+    if (seat.generation() != null && !admitted.isHeldBy(seat.generation().id())) {
+      replacedGenerations.add(seat.generation().id());
+    }
+    if (followers.isResponsive(seat)) {
       recordDisplacement(seat);
       change.addEvent(
           ReplicaEvent.Kind.DISPLACED,
@@ -76,6 +86,15 @@ final class Admission {
               + " is replaced by the one at "
               + report.address());
     }
+  }
+
+  /** Returns whether this leader has replaced the process in entries that it has yet to read. */
+  private boolean mayExitAsSuperseded(Progress progress) {
+    return replacedGenerations.contains(progress.getGeneration())
+        && followers
+            .getLatestMembership()
+            .index()
+            .isAfter(progress.getCommitIndex().min(progress.getMatchIndex()));
   }
 
   private static ReplicaEvent.Kind classifyVolume(Seat seat, Report report) {

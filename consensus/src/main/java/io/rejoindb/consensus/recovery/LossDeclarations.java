@@ -1,7 +1,5 @@
 package io.rejoindb.consensus.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LossDeclaration;
@@ -81,8 +79,7 @@ public final class LossDeclarations {
     }
     Seat seat = committed.membership().findSeat(declaration.name());
     if (seat == null) {
-      return requireNonNull(log.findLatestMembership()).membership().findSeat(declaration.name())
-          == null;
+      return false; // This log may be older than the replace-member that added the name.
     }
     Generation generation = seat.generation();
     return generation != null

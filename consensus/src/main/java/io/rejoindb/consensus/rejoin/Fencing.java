@@ -92,12 +92,11 @@ public final class Fencing {
     if (isProvenLeader(report)) {
       return true;
     }
-    if (leaderContact.hasLeader()) {
+    if (leaderContact.hasLeader() || state.getIdentity().kind() == MemberKind.WITNESS) {
       return false;
     }
     return report.forcing()
-        ? state.getIdentity().kind() == MemberKind.DATA
-            && successor.epoch() == own.epoch() + 1
+        ? successor.epoch() == own.epoch() + 1
             && !log.getLastPosition().isAfter(report.lastPosition())
         : isHeldByMajority(successor);
   }

@@ -160,7 +160,7 @@ public final class Progress {
     return nextIndex;
   }
 
-  LogIndex getCommitIndex() {
+  public LogIndex getCommitIndex() {
     return commitIndex;
   }
 

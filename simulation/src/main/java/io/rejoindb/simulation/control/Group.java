@@ -18,7 +18,10 @@ public record Group(Cluster cluster, Checkers checkers, Scheduler scheduler, Ope
         Checkers.attach(cluster, shape.dataMemberCount(), shape.witnessCount(), scope);
     Scheduler scheduler = new Scheduler(cluster, shape.dataMemberCount(), shape.witnessCount());
     return new Group(
-        cluster, checkers, scheduler, new Operator(cluster, scheduler, checkers.faultBound()));
+        cluster,
+        checkers,
+        scheduler,
+        new Operator(cluster, scheduler, checkers.faultBound(), checkers.committedLog()));
   }
 
   public Environment environment() {

@@ -14,6 +14,7 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.invariant.CommittedLog;
 import io.rejoindb.simulation.invariant.FaultBound;
 import java.util.Comparator;
 import java.util.List;
@@ -32,11 +33,14 @@ public final class Operator {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final FaultBound faultBound;
+  private final CommittedLog committedLog;
 
-  public Operator(Cluster cluster, Scheduler scheduler, FaultBound faultBound) {
+  public Operator(
+      Cluster cluster, Scheduler scheduler, FaultBound faultBound, CommittedLog committedLog) {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.faultBound = faultBound;
+    this.committedLog = committedLog;
   }
 
   /** Sends a declaration to the responsive members that satisfy {@code reaches}. */
@@ -77,24 +81,51 @@ public final class Operator {
 
   /**
    * Gives an empty volume to each member that holds a history unrelated to the best one, or one
-   * that stops a recovery. Forced recoveries that did not see each other, or were abandoned, leave
-   * such histories, and no replica chooses among them. Returns whether there was any.
+   * that stops a recovery and has not served last. Forced recoveries that did not see each other,
+   * or were abandoned, leave such histories, and no replica chooses among them. Returns whether
+   * there was any.
    */
   public boolean detachOtherHistories() {
-    boolean detached = false;
-    boolean isBlocked = reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY);
     History best = findBestHistory();
-    for (ReplicaProcess process : cluster.listProcesses()) {
-      CoreHost core = process.getCore();
-      History history = core == null ? null : core.getStorage().getHistory();
-      if (best != null
-          && history != null
-          && (history.isUnrelatedTo(best) || (isBlocked && !history.equals(best)))) {
-        restartOnEmptyVolume(process);
-        detached = true;
-      }
+    if (best == null) {
+      return false;
     }
-    return detached;
+    List<ReplicaProcess> detached =
+        cluster.listProcesses().stream()
+            .filter(process -> holdsObsoleteHistory(process, best))
+            .toList();
+    detached.forEach(this::restartOnEmptyVolume);
+    return !detached.isEmpty();
+  }
+
+  private boolean holdsObsoleteHistory(ReplicaProcess process, History best) {
+    History history = findHistory(process);
+    if (history == null || history.isUnrelatedTo(best)) {
+      return history != null;
+    }
+    boolean isBlocked = reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY);
+    if (history.isSuccessorOf(best)) {
+      return isBlocked; // Only a witness, or a log without its own seat, is ahead of the best.
+    }
+    if (history.equals(best)) {
+      return isBlocked && !committedLog.hasServed(best.id()) && hasAncestorLog(best);
+    }
+    return committedLog.hasServed(best.id())
+        && (isBlocked
+            || (process.getMember().isWitness()
+                && reportsObstacle(RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS)));
+  }
+
+  private boolean hasAncestorLog(History successor) {
+    return cluster.listProcesses().stream()
+        .filter(process -> !process.getMember().isWitness())
+        .map(Operator::findHistory)
+        .anyMatch(history -> history != null && successor.isSuccessorOf(history));
+  }
+
+  private static @Nullable History findHistory(ReplicaProcess process) {
+    CoreHost core = process.getCore();
+    return core == null ? null : core.getStorage().getHistory();
   }
 
   /**

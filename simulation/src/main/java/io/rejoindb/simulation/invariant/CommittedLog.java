@@ -58,6 +58,10 @@ public final class CommittedLog implements Observer {
     return membership;
   }
 
+  public boolean hasServed(HistoryId history) {
+    return firstServedIndexes.containsKey(history);
+  }
+
   public boolean hasCommitted(HistoryId history) {
     return lastPositions.containsKey(history);
   }

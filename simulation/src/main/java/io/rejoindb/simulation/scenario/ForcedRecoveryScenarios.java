@@ -161,6 +161,17 @@ final class ForcedRecoveryScenarios {
     script.startOn(intactVolumes);
   }
 
+  /** A majority stores a forced history that never commits. The witness must keep its position. */
+  static void abandonHistoryOfMajority(Script script) {
+    var intactVolumes = startOnWrongVolumes(script, script.copyVolumes("A"));
+    script.dropMessages((_, _, message) -> message instanceof Message.AppendResponse);
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    script.settle();
+    returnToIntactVolumes(script, intactVolumes);
+    checkNoDataIsSetAside(script);
+  }
+
   private static void forceUncommittedHistory(Script script) {
     script.dropMessages((_, _, message) -> message instanceof Message.Append);
     script.getGroup().operator().forceRecover();

@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,25 @@ final class RecoveryScenarios {
     script.startOn(backups);
     script.restart("DEW");
     script.requireRefusal();
+  }
+
+  /** Two processes of C get no entries, and each is paused in turn. One must survive. */
+  static void pauseTwinsInTurn(Script script) {
+    script.cutPower("C");
+    var clone = script.copyVolumes("C");
+    script.dropEntriesTo("C");
+    script.restart("C");
+    script.requireEvent(ReplicaEvent.Kind.JOINED_MATCHING);
+    List<ReplicaProcess> first = script.listProcesses("C");
+    script.startOn(clone);
+    List<ReplicaProcess> second = script.listProcesses("C");
+    for (List<ReplicaProcess> paused : List.of(first, second)) {
+      Runnable resume = script.suspend(paused);
+      script.getGroup().environment().loop().runFor(EventLoop.SECOND);
+      resume.run();
+    }
+    script.heal();
+    script.requireRole("C", Role.VOTER);
   }
 
   /** After a power cut only A has the last entry, and the link between A and B is down. */

@@ -10,9 +10,19 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import java.util.List;
 import java.util.Map;
 
-/** Traces with names that {@code replace-member} has retired, in a group of three. */
+/** Traces with names that {@code replace-member} has retired or added. */
 final class ReplacementScenarios {
   private ReplacementScenarios() {}
+
+  /** N replaces E, and is lost in a power cut. B comes back from before N had a seat. */
+  static void declareAddedMemberLost(Script script) {
+    var backup = script.copyVolumes("B");
+    replaceMember(script, "E", "N");
+    script.cutPower("ABCDN");
+    script.restart("ACD");
+    script.startOn(backup);
+    script.requireWaitUntilDeclaredLost("N");
+  }
 
   /** The retired names match C's old membership. The group must wait for their successors. */
   static void startRetiredMembers(Script script) {

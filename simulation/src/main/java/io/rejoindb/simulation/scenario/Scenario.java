@@ -52,6 +52,10 @@ public enum Scenario {
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),
   REPLACE_CLONE_BY_ORIGINAL(3, 0, RecoveryScenarios::replaceCloneByOriginal),
   START_RETIRED_MEMBERS(3, 0, ReplacementScenarios::startRetiredMembers),
+  DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
+  PAUSE_TWINS_IN_TURN(3, 0, RecoveryScenarios::pauseTwinsInTurn),
+  ABANDON_HISTORY_OF_MAJORITY(
+      5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonHistoryOfMajority),
   ROLL_BACK_TO_DECLARATION(3, 0, RecoveryScenarios::rollBackToDeclaration),
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, ForcedRecoveryScenarios::forceRecoveryWithPendingWrite),
   FORCE_RECOVERY_BEHIND_LATER_EPOCH(3, 0, ForcedRecoveryScenarios::forceRecoveryBehindLaterEpoch),
