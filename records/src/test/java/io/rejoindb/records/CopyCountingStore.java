@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyCountingStore implements RowStore {
   long copiedBytes;
 
+  /** Runs when a snapshot has been opened, and so keeps the store open. */
+  Runnable onSnapshotOpened = () -> {};
+
   private final RowStore store;
 
   CopyCountingStore(RowStore store) {
@@ -52,6 +55,7 @@ final class CopyCountingStore implements RowStore {
   @Override
   public @Nullable RowView tryOpenSnapshot() {
     RowView snapshot = store.tryOpenSnapshot();
+    onSnapshotOpened.run();
     return snapshot == null ? null : new CountingView(snapshot);
   }
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchedulingTest {
   private final SteppedReplica replica = new SteppedReplica();
@@ -128,6 +129,20 @@ class SchedulingTest {
         .map(reply -> reply.split(" ", 2)[0])
         .containsExactly("OK", "1", "NOTAPPLIED");
     assertThat(replica.call("GET b")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A long read cannot be cancelled", withExceptions = AssertionError.class)
+  void longReadEndsWhenTheStoreCloses() {
+    replica.start(createCommands(10_000, index -> "SET {t}" + index + " v"));
+    replica.missRate = 1;
+    replica.heldPools.add(Workers.Pool.LONG_READS);
+    SteppedConnection scan = replica.start("KEYS *9999");
+    replica.countingStore.onSnapshotOpened = replica.store::close;
+
+    replica.releaseAll();
+
+    assertThat(scan.getReplies()).hasSize(1).doesNotContain("[{t}9999]");
   }
 
   @Test

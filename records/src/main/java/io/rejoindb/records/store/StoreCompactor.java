@@ -119,7 +119,7 @@ final class StoreCompactor {
     return !store.isClosing();
   }
 
-  private void compactIfDue() {
+  void compactIfDue() {
     try {
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();

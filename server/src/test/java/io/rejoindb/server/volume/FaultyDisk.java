@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 final class FaultyDisk implements Disk {
   volatile boolean full;
   volatile boolean rejectsApplies;
+  volatile StorageSupervisor.Operation beforeApply = () -> {};
   volatile boolean failingSyncs;
   volatile LongSupplier availableBytes = () -> Long.MAX_VALUE;
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
@@ -33,7 +34,14 @@ final class FaultyDisk implements Disk {
     return new StateStore.Factory() {
       @Override
       public StateStore open(Disk ignored, String directory) throws IOException {
-        return new FaultyStore(stores.open(disk, directory), () -> rejectsApplies);
+        return new FaultyStore(
+            stores.open(disk, directory),
+            () -> {
+              beforeApply.run();
+              if (rejectsApplies) {
+                throw new DiskFullException("store");
+              }
+            });
       }
 
       @Override

@@ -4,18 +4,15 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
-import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
-/** A store that rejects applies while {@code isDiskFull}, as RocksDB does after a failed flush. */
-record FaultyStore(StateStore store, BooleanSupplier isDiskFull) implements StateStore {
+/** A store that runs {@code beforeApply}, which may block or fail as RocksDB's writes do. */
+record FaultyStore(StateStore store, StorageSupervisor.Operation beforeApply)
+    implements StateStore {
   @Override
   public void apply(List<LogEntry> entries) throws IOException {
-    if (isDiskFull.getAsBoolean()) {
-      throw new DiskFullException("store");
-    }
+    beforeApply.run();
     store.apply(entries);
   }
 

@@ -42,6 +42,7 @@ public final class ReplicaProcess {
   private boolean paused;
   private boolean diskHung;
   private long syncDelay;
+  private long applyDelay;
   private double cpuWaitRatio;
   private boolean exited;
 
@@ -176,6 +177,15 @@ public final class ReplicaProcess {
   /** Delays each write to the log or the identity by {@code delay}. The store is not affected. */
   public void setSyncDelay(long delay) {
     syncDelay = delay;
+  }
+
+  /** Delays each operation on the store by {@code delay}. The log is not affected. */
+  public void setApplyDelay(long delay) {
+    applyDelay = delay;
+  }
+
+  long getApplyDelay() {
+    return applyDelay;
   }
 
   /** Makes each image that this process fetches from now on take {@code delay} longer. */

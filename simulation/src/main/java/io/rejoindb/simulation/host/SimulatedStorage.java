@@ -44,7 +44,7 @@ public final class SimulatedStorage implements ReplicaStorage {
     this.core = core;
     this.access = access;
     this.writes = new RequestQueue(cluster, core, core.getProcess()::getSyncDelay);
-    this.applies = new RequestQueue(cluster, core, () -> 0);
+    this.applies = new RequestQueue(cluster, core, core.getProcess()::getApplyDelay);
     this.background = new RequestQueue(cluster, core, () -> 0);
     this.durableState = access.getState();
     this.history = durableState.history();

@@ -1,0 +1,11 @@
+# A full disk at the leader stopped its group for 10 s
+
+**Found by** an independent test of disk faults.
+
+**How it showed.** The log went on in recycled segments while the store could not flush. The leader answered nothing for 10 s before it handed over.
+
+**Cause.** The core could not tell an apply that waits for space from one that waits for a compaction, which gets five storage timeouts.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `SlowStoreTest.leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout`, expected to fail.

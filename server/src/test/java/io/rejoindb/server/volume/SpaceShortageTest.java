@@ -1,0 +1,106 @@
+package io.rejoindb.server.volume;
+
+import static io.rejoindb.server.volume.StorageHarness.createEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.port.FetchResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The log, the store and an image compete for the last free space. */
+class SpaceShortageTest {
+  private final List<LogEntry> committed = createEntries(1, 1, 5000);
+
+  @TempDir Path directory;
+  private StorageHarness replica;
+  private ThreadedReplicaStorage storage;
+
+  @BeforeEach
+  void appendEntries() throws Exception {
+    replica = new StorageHarness(directory, "replica");
+    storage = replica.storage;
+    replica.awaitDone(done -> storage.appendEntries(committed, done));
+  }
+
+  @AfterEach
+  void closeStorage() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing limits how far the log precedes the store",
+      withExceptions = AssertionError.class)
+  void appendsWaitWhileTheUnappliedLogExceedsTheFreeSpace() throws Exception {
+    CompletableFuture<Void> applyGate = new CompletableFuture<>();
+    CompletableFuture<Void> appended = new CompletableFuture<>();
+    replica.disk.beforeApply = applyGate::join;
+    replica.disk.availableBytes = () -> 1000;
+    try {
+      storage.applyEntries(committed, () -> {});
+      storage.appendEntries(createEntries(1, 5001, 5001), () -> appended.complete(null));
+      replica.runUntil(() -> appended.isDone() || replica.notifications.contains(true));
+      assertThat(appended).isNotDone();
+    } finally {
+      applyGate.complete(null);
+    }
+    replica.runUntil(appended::isDone);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The estimate counts every unapplied entry",
+      withExceptions = AssertionError.class)
+  void committedEntriesNeedNoSpaceToBeSetAside() throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      List<LogEntry> entries = createEntries(2, 1, 1);
+      source.awaitDone(done -> source.storage.appendEntries(entries, done));
+      source.awaitDone(done -> source.storage.applyEntries(entries, done));
+      replica.disk.availableBytes = () -> 0;
+      long committedBytes = committed.stream().mapToLong(LogEntry::estimateByteCount).sum();
+
+      // MARK
+      FetchResult.NoSpace shortage =
+          (FetchResult.NoSpace)
+              replica.<FetchResult>await(result -> storage.fetchImage(source.peer, false, result));
+
+      assertThat(shortage.requiredBytes()).isLessThan(committedBytes);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RocksDB has no status code for EDQUOT, and does not resume after it",
+      withExceptions = AssertionError.class)
+  void storeAtADiskQuotaWaitsForSpace() throws Exception {
+    replica.disk.full = true;
+    replica.disk.beforeApply =
+        () -> {
+          throw new IOException("record store: While appending to file: Disk quota exceeded");
+        };
+
+    storage.applyEntries(committed, () -> {});
+    replica.runUntil(() -> !replica.notifications.isEmpty());
+
+    assertThat(replica.notifications).containsExactly(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reserved file is deleted before the marker is written",
+      withExceptions = AssertionError.class)
+  void storeIsDiscardedWithoutAllocatingSpace() {
+    replica.disk.full = true;
+
+    assertThatCode(replica.volume::discardStore).doesNotThrowAnyException();
+  }
+}

@@ -1,0 +1,105 @@
+package io.rejoindb.simulation.scenario;
+
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One member's store and log progress at different speeds. */
+class SlowStoreTest {
+  private final Environment environment = Environment.create(0, Trace.Output.NONE);
+  private final EventLoop loop = environment.loop();
+  private final Group group =
+      Group.create(environment, new Group.Shape(5, 1), Scenario.SETTINGS, Checkers.Scope.ALL);
+  private final Script script = new Script(group);
+  private CoreHost leader;
+
+  @BeforeEach
+  void createGroup() {
+    script.createGroup("A");
+    script.requireCompaction();
+    leader = group.cluster().listServingCores().getFirst();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The standby is chosen by its log alone",
+      withExceptions = AssertionError.class)
+  void handoverSkipsAStandbyWithAnApplyBacklog() {
+    createBacklogAtStandby();
+
+    leader.getProcess().stop(SECOND);
+
+    assertThat(loop.runUntil(this::canSuccessorAnswer, SECOND)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The standby is chosen by its log alone",
+      withExceptions = AssertionError.class)
+  void standbyThatIsElectedWithAnApplyBacklogHandsOver() {
+    createBacklogAtStandby();
+
+    leader.getProcess().crash(ExitCause.KILLED);
+
+    assertThat(loop.runUntil(this::canSuccessorAnswer, 4 * SECOND)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The core does not learn that the store waits for space",
+      withExceptions = AssertionError.class)
+  void leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout() {
+    script.requireWrite();
+    script.settle();
+    leader.getProcess().getVolume().getDevice().setFull(true);
+    leader.getStorage().flushStore();
+    script.requireWrite();
+    script.settle();
+    script.check(
+        "only the store of A waits",
+        leader.getStorage().getDurableIndex().isAfter(leader.getStatus().appliedIndex()));
+
+    assertThat(loop.runUntil(this::canSuccessorAnswer, 3 * SECOND)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader applies unsynced entries in every format",
+      withExceptions = AssertionError.class)
+  void storeNeverPrecedesTheLogInAFormatOfTheFirstRelease() {
+    leader.getProcess().setSyncDelay(SECOND);
+    script.requireWrite();
+    script.settle();
+
+    assertThat(leader.getStatus().appliedIndex())
+        .isLessThanOrEqualTo(leader.getStorage().getDurableIndex());
+  }
+
+  private void createBacklogAtStandby() {
+    String standbyName = requireNonNull(leader.getStandby()).name().value();
+    script.listProcesses(standbyName).getFirst().setApplyDelay(9 * SECOND);
+    script.requireWrite();
+    loop.runFor(3 * SECOND / 2);
+  }
+
+  private boolean canSuccessorAnswer() {
+    return group.cluster().listServingCores().stream()
+        .anyMatch(core -> {
+          ServingSession session = requireNonNull(core.getSession());
+          return !core.equals(leader)
+              && core.getStatus().appliedIndex().isAtLeast(session.startIndex());
+        });
+  }
+}
