@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ChangeFeedTest {
@@ -223,6 +224,26 @@ class ChangeFeedTest {
     cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
 
     assertThatThrownBy(() -> feed.poll(LocalCluster.TIMEOUT)).hasMessageContaining("CURSORINVALID");
+  }
+
+  /** redis-py and node-redis follow {@code ASK} only to a node of {@code CLUSTER SLOTS}. */
+  @Test
+  @ExpectedToFail(
+      value = "the cursor is redirected to a group that CLUSTER SLOTS omits",
+      withExceptions = AssertionError.class)
+  void ownerOfTheKeyAnswersTheCursorOfAnEmptiedGroup() throws Exception {
+    LocalCluster cluster = startCluster(2, Clusters.STABLE_LEADER);
+    String cursor =
+        ChangeBatchCodec.decodeBatch(connectToLeader(cluster).call("RJ.CHANGES", "b", "NOW"))
+            .cursor();
+    Cli.assertSucceeds(
+        "move-slots", "--config", cluster.getConfig().getFile(), "--slots=0-8191", "--to=1");
+
+    try (var owner =
+        new RespConnection(
+            cluster.getProcess(cluster.waitForLeader(new GroupId(1))).getAddress())) {
+      assertThat(owner.call("RJ.CHANGES", "b", cursor)).isInstanceOf(Reply.Array.class);
+    }
   }
 
   @Test
