@@ -9,7 +9,7 @@ as read, also after its command had failed. Data that a command only inspected c
 
 **Fix.** An aggregate holds its first 512 bytes whatever the size of the reply. A streamed `MGET` or `HMGET` pins only its remaining keys. A pending value
 counts once however many parts pin it, and a streamed value does not count as read. After each command only its reply counts as held, and a
-failed command's reads are forgotten.
+failed command's reads were forgotten, which [was wrong](failed-commands-escape-read-limit.md).
 
 **Cost.** A transaction of very many aggregates holds up to 2.5 KiB more for each.
 

@@ -92,6 +92,30 @@ class TransactionLimitsTest {
   }
 
   @Test
+  void aReadThatFailedOnTheLimitDoesNotPayForTheNextOne() {
+    int valueBytes = 7 << 20;
+    int roundCount = 40; // The values of all rounds exceed the 256 MiB that a reply may hold.
+    List<String> round =
+        List.of("SETRANGE {t}a " + (valueBytes - 1) + " x", "GET {t}a", "GETDEL {t}a");
+
+    List<Reply> replies =
+        runTransaction(
+            Collections.nCopies(roundCount, round).stream().flatMap(List::stream).toList());
+
+    assertThat(replies.getLast()).isInstanceOf(Reply.SimpleError.class);
+  }
+
+  @Test
+  void valuesThatFailedCommandsHaveLoadedCountAsRead() {
+    replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
+
+    List<Reply> replies = runTransaction(Collections.nCopies(40, "INCR {t}a"));
+
+    assertThat(TestConnection.format(replies.getFirst())).contains("not an integer");
+    assertThat(TestConnection.format(replies.getLast())).doesNotContain("not an integer");
+  }
+
+  @Test
   void dataThatACommandOnlyInspectsIsNotHeldAfterIt() {
     replica.call("SET {t}a " + "v".repeat(100_000));
     MemoryBudget budget = new MemoryBudget(16 << 20);

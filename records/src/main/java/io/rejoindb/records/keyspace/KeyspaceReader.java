@@ -105,13 +105,12 @@ public class KeyspaceReader {
 
   /**
    * Runs one command of the request. Afterwards only its reply, which a transaction keeps, counts
-   * as held. What a failed command has read does not count against the later ones.
+   * as held.
    *
    * @param isWrite whether a lookup deletes an expired record, so that the command can replace it
    */
   public final Reply runCommand(boolean isWrite, Supplier<Reply> command) {
     long startReplyBytes = getReplyBytes();
-    long startReadBytes = readBytes;
     boolean wasInWriteCommand = isInWriteCommand;
     isInWriteCommand = isWrite;
     try {
@@ -121,7 +120,6 @@ public class KeyspaceReader {
       }
       return reply;
     } catch (CommandException failure) {
-      readBytes = startReadBytes;
       countReplyBytes(startReplyBytes);
       throw failure;
     } finally {
@@ -266,8 +264,9 @@ public class KeyspaceReader {
 
   /** Counts data that was read but is not kept, and throws if the request has read too much. */
   final void countDiscardedBytes(long length) {
+    // A read that the limit refuses does not happen, and leaves room for smaller ones.
+    RecordLimits.checkReadBytes(readBytes + length, RecordLimits.MAX_READ_BYTES);
     readBytes += length;
-    RecordLimits.checkReadBytes(readBytes, RecordLimits.MAX_READ_BYTES);
   }
 
   /** Returns whether the reply may hold {@code bytes} more, instead of streaming them. */
@@ -291,10 +290,12 @@ public class KeyspaceReader {
   /** Returns the present rows of {@code ranges}, to stream about {@code estimatedBytes} from. */
   RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     SnapshotPin pin = requireNonNull(resources).getOrCreatePin();
+    pin.beginPart();
     RowReader pinnedRows = rows.pinRows(ranges, pin);
     long keyBytes = ranges.isEmpty() ? 0 : ranges.getFirst().start().bytes().length;
-    long partBytes = STREAMED_PART_BYTES + keyBytes + pin.takeRetainedBytes();
+    long partBytes = STREAMED_PART_BYTES + keyBytes + pin.getRetainedBytes();
     resources.holdBytes(partBytes);
+    pin.completePart();
     pinnedBytes += partBytes;
     streamedBytes += estimatedBytes;
     return pinnedRows;

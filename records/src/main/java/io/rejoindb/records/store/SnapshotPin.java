@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotPin {
   private final Set<Long> retainedOrdinals = new HashSet<>();
+  private final Set<Long> partOrdinals = new HashSet<>();
   private @Nullable PinnedRows snapshot;
 
   private long retainedBytes;
@@ -20,11 +21,20 @@ public final class SnapshotPin {
     return snapshot == null ? null : snapshot.tryLease();
   }
 
-  /** Returns the heap of the unapplied changes that were pinned since the last call. */
-  public long takeRetainedBytes() {
-    long bytes = retainedBytes;
+  /** Starts a part of the reply, and forgets the rows of one that was not completed. */
+  public void beginPart() {
+    partOrdinals.clear();
     retainedBytes = 0;
-    return bytes;
+  }
+
+  /** Returns the heap of the unapplied changes that the current part has pinned. */
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Lets later parts share the rows of the current one, whose memory is reserved now. */
+  public void completePart() {
+    retainedOrdinals.addAll(partOrdinals);
   }
 
   /** Releases the snapshot. No slice may be in progress. */
@@ -46,7 +56,9 @@ public final class SnapshotPin {
   /** Counts a copy of {@code row}, and returns its size. All copies share the key and the value. */
   long retainRow(PendingRow row) {
     long bytes =
-        retainedOrdinals.add(row.ordinal) ? row.getSizeBytes() : PendingRow.ROW_OVERHEAD_BYTES;
+        !retainedOrdinals.contains(row.ordinal) && partOrdinals.add(row.ordinal)
+            ? row.getSizeBytes()
+            : PendingRow.ROW_OVERHEAD_BYTES;
     retainedBytes += bytes;
     return bytes;
   }
