@@ -9,7 +9,7 @@
 **Fix.** A leader remembers the generations that it has replaced, and readmits one only after its process has stored and committed the latest membership. By then it has exited, or has skipped
 its replacement through a snapshot. Refusing it for good would leave the latter without a seat.
 
-**What remains.** A new leader does not know what its predecessor replaced, so a leader change between the second and third admission still allows it.
+**What remains.** A new leader does not know what its predecessor replaced, so a leader change between the second and third admission still allows it. `ReadmittedTwinTest` shows that, and is expected to fail.
 
 **Cost.** None measured.
 

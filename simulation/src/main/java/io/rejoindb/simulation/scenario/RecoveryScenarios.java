@@ -30,6 +30,10 @@ final class RecoveryScenarios {
 
   /** Two processes of C get no entries, and each is paused in turn. One must survive. */
   static void pauseTwinsInTurn(Script script) {
+    pauseTwinsInTurn(script, () -> {});
+  }
+
+  static void pauseTwinsInTurn(Script script, Runnable beforeResume) {
     script.cutPower("C");
     var clone = script.copyVolumes("C");
     script.dropEntriesTo("C");
@@ -41,6 +45,7 @@ final class RecoveryScenarios {
     for (List<ReplicaProcess> paused : List.of(first, second)) {
       Runnable resume = script.suspend(paused);
       script.getGroup().environment().loop().runFor(EventLoop.SECOND);
+      beforeResume.run();
       resume.run();
     }
     script.heal();
