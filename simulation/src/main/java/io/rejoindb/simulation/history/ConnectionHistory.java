@@ -23,9 +23,6 @@ public final class ConnectionHistory {
   private final List<Operation> watches = new ArrayList<>();
   private int repliedCount;
 
-  private boolean hasRefusedWrite;
-  private boolean wasLastWriteExecuted;
-
   public ConnectionHistory(String name, EventLoop loop, boolean hasIndependentWrites) {
     this.name = name;
     this.loop = loop;
@@ -42,9 +39,16 @@ public final class ConnectionHistory {
    * refused, and the last write was not executed or has no reply.
    */
   public boolean isBlockedByRefusal() {
+    // A watched transaction gets nil in place of a redirection. That is no result either, even if a
+    // leader had executed it in an entry that did not commit.
+    List<Operation> answeredWrites =
+        operations.subList(0, repliedCount).stream()
+            .filter(operation -> operation.content.isWrite())
+            .toList();
     return !hasIndependentWrites
-        && hasRefusedWrite
-        && (!wasLastWriteExecuted
+        && answeredWrites.stream().anyMatch(write -> !write.hasResult())
+        && (!answeredWrites.getLast().hasResult()
+            || answeredWrites.getLast().executions.isEmpty()
             || listPendingOperations().stream().anyMatch(pending -> pending.content.isWrite()));
   }
 
@@ -75,12 +79,6 @@ public final class ConnectionHistory {
   Operation addReply(Reply reply) {
     Operation operation = operations.get(repliedCount++);
     operation.reply = reply;
-    if (operation.content.isWrite()) {
-      wasLastWriteExecuted = operation.hasResult() && !operation.executions.isEmpty();
-      // A watched transaction gets nil in place of a redirection.
-      hasRefusedWrite |=
-          !operation.hasResult() || (!operation.watches.isEmpty() && !wasLastWriteExecuted);
-    }
     return operation;
   }
 
