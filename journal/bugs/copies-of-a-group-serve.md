@@ -1,0 +1,21 @@
+# Copies of a whole group serve old data
+
+**Found by** the project's own analysis, and reproduced in the simulator. **Open; no fix is known.**
+
+**How it shows.** In three ways, each beyond the fault bound:
+
+1. Copies of the volumes of every member that a recovery waits for start behind a partition, and serve beside the live group.
+2. All volumes are rolled back, and the group has no neighbor, or its neighbors start more than 5 s later.
+3. A member that still serves behind a partition is declared lost, and another starts on a clone.
+
+**Why no protocol prevents it.** Each case has a twin run that is within the bound and must recover, and in which the recovering processes have the same bytes and receive the same messages.
+
+1. In the twin, the site lost power when the copies were taken, and these are the originals.
+2. The same. Only state outside the group differs, and a cold start must not wait for other groups without a limit, or two groups would wait for each other whenever one is gone.
+3. In the twin, the declared member's machine is destroyed, and the clone is the original after a power cut.
+
+Telling them apart needs state that a copy cannot carry, such as a hardware counter or a central service, and the design has neither.
+
+**What is done.** A witness and other groups' watermarks veto an older log whenever they are reachable, and the Java client notices a rollback of what it has seen.
+
+**Test.** `BeyondFaultBoundTest`, whose three cases are expected to fail.
