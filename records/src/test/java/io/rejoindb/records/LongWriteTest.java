@@ -12,6 +12,7 @@ import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.HashSlots;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Requests that are too long for the loop. A transaction becomes one by the step {@link
@@ -246,6 +248,62 @@ class LongWriteTest {
         .allMatch(length -> length < 2 * ChunkedValue.CHUNK_BYTES);
     assertThat(replica.call("GETRANGE {t}a 8388606 -1")).isEqualTo("\0x");
     assertThat(replica.countRows(RowFamily.CHUNK)).isEqualTo(64);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The repeat locks all slots for as long as it runs",
+      withExceptions = AssertionError.class)
+  void longTransactionWithAKeylessCommandDoesNotBlockOtherWrites() {
+    List<String> commands = new ArrayList<>(Collections.nCopies(9, LONG_STEP));
+    Collections.addAll(commands, "DBSIZE", "INCR {t}a");
+    replica.connect().sendTransaction(commands);
+    replica.runUntilIdle();
+    finishAttemptAfter("SET b 1");
+
+    SteppedConnection other = replica.start("INCR b");
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+
+    assertThat(other.getReplies()).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two requests keep both permits for as long as they run",
+      withExceptions = AssertionError.class)
+  void thirdRequestOfUnlimitedWorkIsNotRefused() {
+    replica.start(UNLIMITED_TXN);
+    replica.start(UNLIMITED_TXN);
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    SteppedConnection third = replica.start(UNLIMITED_TXN + " DO 2 INCR {t}a");
+    replica.releaseAll();
+
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+    replica.deliverResults(results);
+
+    assertThat(third.getReplies()).singleElement().asString().endsWith(" 1]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An expiry is a conflict even for an attempt that has locked its slot",
+      withExceptions = AssertionError.class)
+  void transactionCompletesAlthoughOneOfItsKeysExpiresInEachAttempt() {
+    int keyCount = 8;
+    replica.start(
+        SchedulingTest.createCommands(
+            keyCount, index -> "SET {t}" + index + " v PX " + (index + 1)));
+    String reads =
+        String.join("", SchedulingTest.createCommands(keyCount, index -> " DO 2 GET {t}" + index));
+    SteppedConnection connection = replica.start(LONG_TXN + reads + " DO 2 INCR {t}a");
+
+    while (connection.getReplies().isEmpty()) {
+      List<Runnable> results = replica.runWorkersAndWithholdResults();
+      replica.advanceTime(Duration.ofMillis(1));
+      replica.deliverResults(results);
+    }
+
+    assertThat(connection.getReplies()).singleElement().asString().endsWith(" 1]]");
   }
 
   /** Lets the held attempt read its snapshot, and runs {@code commands} before its merge. */

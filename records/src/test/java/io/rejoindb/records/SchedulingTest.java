@@ -2,6 +2,9 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.memory.MemoryBudget;
+import io.rejoindb.records.memory.MemoryUse;
+import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.records.store.RowFamily;
 import java.time.Duration;
@@ -171,6 +174,28 @@ class SchedulingTest {
     replica.releaseAll();
     assertThat(replica.call("DBSIZE")).isEqualTo("0");
     assertThat(replica.countRows(RowFamily.EXPIRY)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No timer runs while a request waits for reply memory",
+      withExceptions = AssertionError.class)
+  void refusesARequestThatWaitsTenSecondsForReplyMemory() {
+    replica.call("SET a " + "v".repeat(1 << 20));
+    MemoryBudget budget = new MemoryBudget(0);
+    Reservation otherReplies = budget.openAccount(MemoryUse.REPLIES).createReservation();
+    assertThat(otherReplies.resizeOrWait(16 << 20, () -> {})).as("holds the overdraft").isTrue();
+    SteppedConnection connection =
+        new SteppedConnection(replica, budget).send("RJ.ONCE a token SET a new GET");
+    replica.runUntilIdle();
+
+    replica.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(connection.getReplies())
+        .singleElement()
+        .asString()
+        .startsWith("NOTAPPLIED overload");
+    assertThat(replica.call("STRLEN a")).isEqualTo("1048576");
   }
 
   static String[] createCommands(int count, IntFunction<String> createCommand) {

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves the slot of the tag {@code t}, and stops the move at its steps. */
 class SlotMoveTest {
@@ -139,6 +140,24 @@ class SlotMoveTest {
     cluster.runFor(Duration.ofMillis(5));
 
     assertThat(connection.getReplies()).containsExactly("MOVED 0", "MOVED 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repeated redirection gives every later write the owner of its own slot",
+      withExceptions = AssertionError.class)
+  void writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource() {
+    source.moveSlots(SteppedCluster.getSlotOfTag("s"), target);
+    startMoveAndHold(MoveRequest.Copy.class::isInstance);
+    SteppedConnection connection =
+        new SteppedConnection(target.replica, new MemoryBudget(1 << 26)).send("SET {t} 1");
+    releaseMessages();
+    cluster.finishMoves();
+
+    connection.send("SET {t} 2", "SET {s} 3");
+    cluster.runFor(Duration.ofMillis(5));
+
+    assertThat(connection.getReplies().get(2)).isNotEqualTo("MOVED 0");
   }
 
   @Test

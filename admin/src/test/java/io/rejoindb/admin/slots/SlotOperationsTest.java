@@ -9,6 +9,7 @@ import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotUsageReport;
@@ -17,6 +18,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -29,10 +31,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves of slots 0-9 from group 0, of three groups with scripted leaders. */
 class SlotOperationsTest {
@@ -249,6 +253,40 @@ class SlotOperationsTest {
     GroupRemover.removeGroup(grown.client, TARGET, FakeCluster.createPoller(Duration.ZERO));
 
     assertThat(grown.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A planned move is not split to fit the HTTP body limit",
+      withExceptions = AssertionError.class)
+  void plansScatteredSlotsAsMovesThatFitInAnHttpRequest() {
+    SlotSet scattered =
+        new SlotSet(
+            IntStream.range(0, 1200)
+                .mapToObj(index -> new SlotRange(2 * index, 2 * index))
+                .toList());
+
+    List<PlannedMove> moves = planMove(scattered, TARGET);
+
+    assertThat(moves.stream().map(PlannedMove::slots).reduce(SlotSet::union)).contains(scattered);
+    assertThat(moves)
+        .map(move -> Json.format(new AdminAction.MoveSlots(move.slots(), TARGET)).length())
+        .allMatch(bodyBytes -> bodyBytes <= 16 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The status does not compare a release with the ownership of its target",
+      withExceptions = AssertionError.class)
+  void statusReportsSlotsThatAreReleasedButNotAcquired() {
+    setSourceOwnership(
+        source
+            .slots
+            .ownership()
+            .assignSlots(SLOTS, 1, TARGET)
+            .withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
+
+    assertThat(cluster.client.getStatus().problems()).isNotEmpty();
   }
 
   private void emptyTarget() {

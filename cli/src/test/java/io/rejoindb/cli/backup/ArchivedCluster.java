@@ -46,12 +46,14 @@ final class ArchivedCluster implements AutoCloseable {
   private static final Instant START_TIME = Instant.parse("2027-01-01T12:00:00Z");
 
   private final ClusterId clusterId = new ClusterId(UUID.randomUUID());
-  private final ClusterLayout layout;
+  private final Path backups;
+  private ClusterLayout layout;
   private final BackupRepository repository;
   private final List<Group> groups = new ArrayList<>();
 
   /** Starts with a backup of empty groups at time 0. */
   ArchivedCluster(Path backups, ClusterLayout layout) throws IOException {
+    this.backups = backups;
     this.layout = layout;
     repository = new BackupRepository(backups);
     for (GroupId group : layout.getGroups()) {
@@ -66,6 +68,13 @@ final class ArchivedCluster implements AutoCloseable {
 
   Group getGroup(int id) {
     return groups.get(id);
+  }
+
+  /** Adds a group without slots, which is archived from its creation and is in no backup. */
+  Group addGroup() throws IOException {
+    layout = layout.withAddedGroups(1);
+    groups.add(new Group(backups, layout.getGroups().getLast()));
+    return groups.getLast();
   }
 
   void createBackup(double seconds) throws IOException {

@@ -3,6 +3,7 @@ package io.rejoindb.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.transfer.RecordExport;
 import io.rejoindb.cli.transfer.RecordSelection;
 import io.rejoindb.config.ClusterConfig;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores single groups, while slots move from group 0 to the added group 2. */
 class MovedSlotsRestoreTest {
@@ -103,6 +105,29 @@ class MovedSlotsRestoreTest {
 
     assertThat(layout.isRemoved(laterGroup)).isTrue();
     assertThat(layout.getGroups()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The owners are compared by unaligned clocks",
+      withExceptions = AdminException.class)
+  void aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind() throws IOException {
+    moveSlots(3);
+
+    assertThat(exportGroups(4.5)).contains("{b}moved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replay needs a backup of each group",
+      withExceptions = AdminException.class)
+  void aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup() throws IOException {
+    ArchivedCluster.Group added = cluster.addGroup();
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), added, 5, 5);
+    added.writeKey("{b}later", 6).archiveAt(10);
+    archiveAllGroups(10);
+
+    assertThat(exportGroups(7)).contains("{b}later");
   }
 
   private ClusterConfig restoreConfig(int basePort) throws IOException {

@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
@@ -44,12 +45,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerProcessTest {
   @TempDir Path directory;
@@ -138,6 +141,38 @@ class ServerProcessTest {
       assertThat(zombie.awaitExit()).as(name).isEqualTo(ExitCode.SUPERSEDED);
       cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A witness exits only if it is superseded in all groups, and restarts no core",
+      withExceptions = AssertionError.class)
+  void aWitnessThatIsSupersededInOneOfItsGroupsExitsOrRejoins() throws Exception {
+    createCluster(2, 3, 1).initialize();
+    ClusterConfig config = cluster.getAdmin().getConfig();
+    MemberName name = new MemberName("t-witness-0");
+    Run survivor = cluster.getRun(name.value());
+    // Only group 0 runs while the second process does, so only that group admits it.
+    List<MemberName> stoppedMembers = config.getLayout().getMembers(new GroupId(1));
+    for (MemberName member : stoppedMembers) {
+      cluster.getRun(member.value()).stop();
+    }
+    Run twin =
+        cluster.start(name.value(), directory.resolve("twin"), TestAddresses.assignAddress());
+    survivor.awaitEvent(LifecycleEvent.SUPERSEDED);
+    twin.stop();
+    stoppedMembers.forEach(member -> cluster.start(member.value()));
+    var probe =
+        new HttpTransport.Request(Endpoints.READY_PROBE, null, null, InProcessCluster.TIMEOUT);
+    Callable<Boolean> hasExitedOrRejoined =
+        () ->
+            survivor.exitCode().isDone()
+                || new HttpTransport(config)
+                    .send(name, cluster.getAddress(name.value()), probe)
+                    .isOk();
+
+    assertThatNoException()
+        .isThrownBy(() -> await().atMost(Duration.ofSeconds(5)).until(hasExitedOrRejoined));
   }
 
   @Test

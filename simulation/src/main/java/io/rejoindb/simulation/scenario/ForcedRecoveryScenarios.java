@@ -245,7 +245,7 @@ final class ForcedRecoveryScenarios {
    *
    * @return the exited processes of the first one's group
    */
-  private static List<ReplicaProcess> createSiblingHistories(Script script) {
+  static List<ReplicaProcess> createSiblingHistories(Script script) {
     var backup = script.copyVolumes("A");
     script.cutPower("ABC");
     script.restart("A");
@@ -257,7 +257,7 @@ final class ForcedRecoveryScenarios {
     return siblings;
   }
 
-  private static void forceRecoveryFromA(Script script) {
+  static void forceRecoveryFromA(Script script) {
     script.startEmpty("BC");
     script.settle();
     script.getGroup().operator().forceRecover();
@@ -265,7 +265,7 @@ final class ForcedRecoveryScenarios {
     script.settle();
   }
 
-  private static void restartOnVolume(Script script, ReplicaProcess exited) {
+  static void restartOnVolume(Script script, ReplicaProcess exited) {
     script.startOn(Map.of(exited.getMember(), exited.getVolume()));
   }
 }

@@ -18,6 +18,7 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Needs a log that was never compacted, which no {@link Scenario} has. */
 class ForcedRecoveryTest {
@@ -40,6 +41,44 @@ class ForcedRecoveryTest {
 
   @Test
   void recoversTheLogOfAReplacementThatHasNotCopiedItsSeatYet() {
+    ReplicaProcess replacement = startReplacementWithoutSeat();
+    ReplicaProcess replaced = script.listProcesses("B").getFirst();
+    script.cutPower("AC");
+    script.heal();
+    script.startEmpty("AC");
+    script.requireRefusal();
+    LogIndex bestIndex = getLastIndex(replacement);
+
+    group.operator().forceRecover();
+    script.require("B copies the log", () -> getLastIndex(replaced).equals(bestIndex));
+    script.settle();
+    group.operator().forceRecover();
+    script.requireWrite();
+
+    assertThat(replaced.getCore().getSession().startIndex()).isGreaterThan(bestIndex);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a member with a seat in its own log can force a recovery",
+      withExceptions = AssertionError.class)
+  void recoversIfOnlyAReplacementWithoutASeatHasALog() {
+    startReplacementWithoutSeat();
+    script.cutPower("ABC");
+    script.heal();
+    script.startEmpty("ABC");
+    script.requireRefusal();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      group.operator().forceRecover();
+      script.settle();
+    }
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  /** Returns N, whose log is longer than B's, and ends before the entry that gives N a seat. */
+  private ReplicaProcess startReplacementWithoutSeat() {
     script.createGroup("A");
     CoreHost leader = script.listProcesses("A").getFirst().getCore();
     for (int i = 0; i < 30; i++) {
@@ -67,19 +106,7 @@ class ForcedRecoveryTest {
     script.require(
         "N overtakes B", () -> getLastIndex(replacement).isAfter(getLastIndex(replaced)));
     script.settle();
-    script.cutPower("AC");
-    script.heal();
-    script.startEmpty("AC");
-    script.requireRefusal();
-    LogIndex bestIndex = getLastIndex(replacement);
-
-    group.operator().forceRecover();
-    script.require("B copies the log", () -> getLastIndex(replaced).equals(bestIndex));
-    script.settle();
-    group.operator().forceRecover();
-    script.requireWrite();
-
-    assertThat(replaced.getCore().getSession().startIndex()).isGreaterThan(bestIndex);
+    return replacement;
   }
 
   private static LogIndex getLastIndex(ReplicaProcess process) {

@@ -1,0 +1,80 @@
+package io.rejoindb.records;
+
+import static io.rejoindb.records.SchedulingTest.createCommands;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.serving.ServingOptions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Moves the slot of the tag {@code t}, while one of the two groups has work in other slots. */
+class MoveStarvationTest {
+  private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+  private static final int EXPIRING_KEY_COUNT = 3000;
+
+  private final SteppedCluster cluster =
+      new SteppedCluster(2, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  private final Group source = cluster.groups.get(0);
+  private final Group target = cluster.groups.get(1);
+
+  @Test
+  @ExpectedToFail(
+      value = "The import gets one turn for each turn of every backlogged connection",
+      withExceptions = AssertionError.class)
+  void moveFinishesBeforeTheBacklogOfItsTarget() {
+    source.moveSlots(SteppedCluster.getSlotOfTag("u"), target);
+    source.replica.start(
+        createCommands(400, index -> "SET {t}" + index + " " + "v".repeat(10_000)));
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    target.replica.isCommitHeld = true;
+    String[] writes = createCommands(2000, _ -> "INCR {u}");
+    List<SteppedConnection> connections =
+        Stream.generate(() -> target.replica.start(writes)).limit(100).toList();
+    target.replica.isCommitHeld = false;
+    cluster.isHeld = _ -> false;
+
+    cluster.runUntil(this::isMoved);
+
+    assertThat(connections.stream().mapToInt(connection -> connection.getReplies().size()).sum())
+        .as("writes that were answered before the acquisition")
+        .isLessThan(connections.size() * writes.length);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A freeze needs an entry in which no key of the whole group has expired",
+      withExceptions = AssertionError.class)
+  void moveFinishesWhileKeysOfOtherSlotsExpire() {
+    assertThat(measureMoveMillis(1)).isLessThan(EXPIRING_KEY_COUNT / 2);
+  }
+
+  @Test
+  void moveFinishesBeforeKeysOfOtherSlotsExpire() {
+    assertThat(measureMoveMillis(3_600_000)).isLessThan(EXPIRING_KEY_COUNT / 2);
+  }
+
+  /** From {@code firstTtlMillis} on, one key expires per millisecond. Each step takes as long. */
+  private long measureMoveMillis(int firstTtlMillis) {
+    source.call("SET {t} v");
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    source.replica.start(
+        createCommands(
+            EXPIRING_KEY_COUNT, index -> "SET {u}" + index + " v PX " + (firstTtlMillis + index)));
+    source.replica.missRate = 1;
+    cluster.isHeld = _ -> false;
+    cluster.runUntil(() -> {
+      source.replica.clockSkewMillis++;
+      return isMoved();
+    });
+    return source.replica.clockSkewMillis;
+  }
+
+  private boolean isMoved() {
+    return target.getOwnership().getOwnedSlots().containsAll(SLOTS);
+  }
+}

@@ -1,0 +1,58 @@
+package io.rejoindb.records.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotSizes;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.resp.HashSlots;
+import java.io.IOException;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The estimated size of a slot whose values are in blob files, beside a slot of small values. */
+class BlobSlotSizesTest extends RocksStoreFixture {
+  private final Random random = new Random(1);
+
+  @Test
+  @ExpectedToFail(
+      value = "Unsampled keys are distributed by table bytes, which omit blob files",
+      withExceptions = AssertionError.class)
+  void estimateIsWithinAFactorOfTwo() throws Exception {
+    putValues("a", 2000, 1000);
+    putValues("b", 1000, 20_000);
+    flushMemtable();
+
+    SlotSizes sizes =
+        SlotSizes.measureSlots(store.getLatestRows(), SlotSet.ALL, store::estimateRangeBytes);
+
+    assertThat(sizes.getSizeBytes(HashSlots.computeSlot(new byte[] {'b'})))
+        .isBetween(10_000_000L, 40_000_000L);
+  }
+
+  private void putValues(String tag, int keyCount, int valueBytes) throws IOException {
+    KeyspaceWriter keyspace =
+        new KeyspaceWriter(
+            new RowOverlay(store.getLatestRows()),
+            History.createInitial(new HistoryId(new UUID(0, 0))),
+            TokenPolicy.DEFAULT);
+    keyspace.beginEntry(AgreedTime.ofMillis(0), 0);
+    for (int index = 0; index < keyCount; index++) {
+      byte[] key = "{%s}%d".formatted(tag, index).getBytes(UTF_8);
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      keyspace.beginRequest(null);
+      StringWrites.putString(keyspace, key, null, value, StoredRecord.NO_EXPIRY);
+    }
+    applyPayload(keyspace.sealEntry());
+  }
+}

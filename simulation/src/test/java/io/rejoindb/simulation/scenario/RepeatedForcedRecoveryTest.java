@@ -1,0 +1,69 @@
+package io.rejoindb.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Power cuts after forced recoveries that did not see each other. */
+class RepeatedForcedRecoveryTest {
+  private final Group group =
+      Group.create(
+          Environment.create(0, Trace.Output.NONE),
+          new Group.Shape(3, 0),
+          Scenario.SETTINGS,
+          Checkers.Scope.ALL);
+  private final Script script = new Script(group);
+
+  @Test
+  @ExpectedToFail(
+      value = "One volume of a sibling history makes every coordinator refuse",
+      withExceptions = AssertionError.class)
+  void intactMajorityRecoversBesideAVolumeOfASiblingHistory() {
+    script.createGroup("A");
+    List<ReplicaProcess> siblings = ForcedRecoveryScenarios.createSiblingHistories(script);
+    script.requireCompaction();
+    script.cutPower("ABC");
+    ForcedRecoveryScenarios.restartOnVolume(script, siblings.getLast());
+    script.settle();
+
+    script.restart("AB");
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A history's epoch stays below a watermark that arrives after its start",
+      withExceptions = AssertionError.class)
+  void recoversAfterAForcedRecoveryThatMissedTheWatermarkOfALaterEpoch() {
+    script.createGroup("A");
+    var backup = script.copyVolumes("A");
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      script.cutPower("ABC");
+      script.restart("A");
+      ForcedRecoveryScenarios.forceRecoveryFromA(script);
+    }
+    var formerLeader = group.cluster().listServingCores().getFirst().getStatus();
+    script.cutPower("ABC");
+    script.startOn(backup);
+    ForcedRecoveryScenarios.forceRecoveryFromA(script);
+    group
+        .cluster()
+        .getWatermarks()
+        .recordPosition(formerLeader.report().history(), formerLeader.commitPosition());
+    script.requireWrite();
+    script.settle();
+
+    script.cutPower("ABC");
+    script.restart("ABC");
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+}
