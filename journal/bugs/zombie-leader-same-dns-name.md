@@ -14,11 +14,13 @@ an address, either hands over the leadership, whichever way the record points. A
 A test of this fix broke it with a replacement that waits for the volume's lock, and so has no peer port, and with a record that is only removed. A leader now also hands over after two checks that found a
 closed port, or no record while a peer's name resolves. It must have reached itself once before, or a network without hairpin routing would make every leader hand over for good.
 
+A second test broke that with a name that leads to a host without a route, or to another member. Both now count. TLS failures and handshake timeouts do not: they can affect all members at once.
+
 Having followers tell the old process about the new one would be quicker, but finds nothing if all five names move at once. Dialing only after the DNS answer changes misses a name
 whose IP address is a proxy's.
 
-**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler still uses no host names.
+**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. If the names of the leader and of its standby both lose their records, the two hand over to each other until one resolves again. The fake scheduler still uses no host names.
 
 **Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
 
-**Tests.** `SharedNameTest` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, or the removed record.
+**Tests.** `SharedNameTest`, `ConsensusNetworkTest.reportsAHostNameThatNoLongerLeadsToTheProcess` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, the removed record or the missing route.

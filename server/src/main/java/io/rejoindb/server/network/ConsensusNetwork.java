@@ -18,7 +18,6 @@ import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
-import io.rejoindb.server.transport.Rejection;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.HashMap;
@@ -366,9 +365,6 @@ public final class ConsensusNetwork {
   }
 
   private final class DialListener implements Dialer.Listener {
-    private static final Set<Rejection> RECYCLED_ADDRESS_REJECTIONS =
-        Set.of(Rejection.OTHER_CLUSTER, Rejection.OTHER_MEMBER);
-
     @Override
     public boolean isConnected(MemberAddress target) {
       ProcessInfo self = transport.getSelf();
@@ -406,7 +402,7 @@ public final class ConsensusNetwork {
 
     private static boolean isRefusal(Throwable cause) {
       return cause instanceof HandshakeException rejected
-          ? RECYCLED_ADDRESS_REJECTIONS.contains(rejected.getRejection())
+          ? rejected.getRejection().isRecycledAddress()
           : cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
     }
   }

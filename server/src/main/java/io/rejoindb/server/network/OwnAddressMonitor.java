@@ -9,9 +9,11 @@ import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.transport.Rejection;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that this process's DNS name still leads to it, which the handshake shows by rejecting a
@@ -55,7 +57,7 @@ final class OwnAddressMonitor {
         .thenAccept(this::finishCheck);
   }
 
-  /** Returns whether nothing listens where the name leads. */
+  /** Returns whether the name leads to no process of this member. */
   private CompletableFuture<Boolean> dialOwnAddress() {
     ProcessInfo self = transport.getSelf();
     CompletableFuture<Channel> connection = new CompletableFuture<>();
@@ -67,10 +69,18 @@ final class OwnAddressMonitor {
           hasReachedItself |=
               failure instanceof HandshakeException rejected
                   && rejected.getRejection() == Rejection.SAME_PROCESS;
-          return failure instanceof ConnectException;
+          return isUnreachable(failure);
         });
     transport.connect(Purpose.CONSENSUS, self.name(), self.address(), connection);
     return isUnreachable;
+  }
+
+  /** A TLS failure or a handshake timeout does not count, since it may affect every member. */
+  private static boolean isUnreachable(@Nullable Throwable failure) {
+    return failure instanceof ConnectException
+        || failure instanceof NoRouteToHostException
+        || (failure instanceof HandshakeException rejected
+            && rejected.getRejection().isRecycledAddress());
   }
 
   /** Tells a removed record from an outage of DNS, in which no other leader would be better. */

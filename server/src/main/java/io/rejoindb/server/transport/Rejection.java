@@ -25,4 +25,9 @@ public enum Rejection {
   public String getDescription() {
     return description;
   }
+
+  /** Returns whether another member, possibly of another cluster, now has the dialed address. */
+  public boolean isRecycledAddress() {
+    return this == OTHER_CLUSTER || this == OTHER_MEMBER;
+  }
 }

@@ -116,8 +116,9 @@ class ConsensusNetworkTest {
     assertThat(first.takeEvent()).isEqualTo(new Received(second.peer, createProbe(2)));
   }
 
-  @Test
-  void reportsAHostNameThatNoLongerLeadsToTheProcess() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAHostNameThatNoLongerLeadsToTheProcess(boolean isRecycled) throws Exception {
     Address address = new Address("localhost", TestAddresses.assignAddress().port());
     TestProcess process = new TestProcess(TestProcess.Options.createDefault("t-0-0"), address);
     Semaphore connections = new Semaphore(0);
@@ -126,6 +127,9 @@ class ConsensusNetworkTest {
     connections.acquire();
 
     process.closeListener();
+    if (isRecycled) {
+      new Host(new TestProcess(TestProcess.Options.createDefault("t-0-1"), address)).attachCore(0);
+    }
 
     core.awaitEvent(new AddressLost());
   }
