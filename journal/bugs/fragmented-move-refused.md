@@ -6,6 +6,8 @@
 
 **Cause.** The HTTP port accepts a body of 16 KiB, and neither planner split a move.
 
-**Open.** No fix has been tried yet.
+**Fix.** `MovePlanner` splits the moves of `move-slots` and `rebalance` at 500 ranges. `claim-slots` is not split, because that would make a claim partial, so it keeps the limit.
 
-**Test.** `SlotOperationsTest.plansScatteredSlotsAsMovesThatFitInAnHttpRequest`, expected to fail.
+**Cost.** Each part has a freeze of its own.
+
+**Test.** `SlotOperationsTest.plansScatteredSlotsAsMovesThatFitInAnHttpRequest`.

@@ -6,6 +6,8 @@
 
 **Cause.** `RequestRouter` cancels the hold timer when the reservation fails, and starts no other.
 
-**Open.** No fix has been tried yet.
+**Fix.** `ReplyMemoryTimer` starts when the budget first refuses the request, which has been rolled back by then, and the router refuses it after 10 s. Waiting for the client to read its own earlier replies does not count.
 
-**Test.** `SchedulingTest.refusesARequestThatWaitsTenSecondsForReplyMemory`, expected to fail.
+**Cost.** A request that would have been answered after more than 10 s must be sent again.
+
+**Test.** `SchedulingTest.refusesARequestThatWaitsTenSecondsForReplyMemory`.

@@ -177,9 +177,6 @@ class SchedulingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No timer runs while a request waits for reply memory",
-      withExceptions = AssertionError.class)
   void refusesARequestThatWaitsTenSecondsForReplyMemory() {
     replica.call("SET a " + "v".repeat(1 << 20));
     MemoryBudget budget = new MemoryBudget(0);
@@ -189,13 +186,18 @@ class SchedulingTest {
         new SteppedConnection(replica, budget).send("RJ.ONCE a token SET a new GET");
     replica.runUntilIdle();
 
-    replica.advanceTime(Duration.ofSeconds(10));
+    replica.advanceTime(Duration.ofMillis(9999));
+    connection.onProgress();
+    assertThat(connection.getReplies()).isEmpty();
+    replica.advanceTime(Duration.ofMillis(1));
 
     assertThat(connection.getReplies())
         .singleElement()
         .asString()
         .startsWith("NOTAPPLIED overload");
     assertThat(replica.call("STRLEN a")).isEqualTo("1048576");
+    otherReplies.release();
+    assertThat(otherReplies.resizeOrWait(16 << 20, () -> {})).as("no waiter is left").isTrue();
   }
 
   static String[] createCommands(int count, IntFunction<String> createCommand) {

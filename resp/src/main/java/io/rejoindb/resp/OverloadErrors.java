@@ -4,6 +4,9 @@ package io.rejoindb.resp;
 public final class OverloadErrors {
   private static final String CODE = "NOTAPPLIED overload: ";
 
+  public static final Reply NO_REPLY_MEMORY =
+      createError("no memory is left for a reply of this size; retry later");
+
   private OverloadErrors() {}
 
   public static Reply createError(String explanation) {

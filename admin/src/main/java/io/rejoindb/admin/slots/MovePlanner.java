@@ -16,9 +16,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Measures a cluster, and returns a validated plan. It changes nothing. */
 public final class MovePlanner {
+  /** A range takes up to 29 bytes of JSON, and the HTTP port accepts a body of 16 KiB. */
+  private static final int MAX_RANGES_PER_MOVE = 500;
+
   private final AdminClient client;
   private final Supplier<Poller> pollerFactory;
   private final SlotMeasurements measurements = new SlotMeasurements();
@@ -51,7 +56,7 @@ public final class MovePlanner {
         .filter(source -> !source.equals(target))
         .forEach(source -> moves.addAll(planFromSource(survey, source, target, slots)));
     checkSpace(survey, moves);
-    return MovePlan.create(moves, ownedSlots, measurements);
+    return createPlan(moves, ownedSlots);
   }
 
   private List<PlannedMove> planFromSource(
@@ -122,7 +127,20 @@ public final class MovePlanner {
     Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
     List<PlannedMove> moves = RebalancePlanner.planMoves(ownedSlots, measurements, goal);
     checkSpace(survey, moves);
-    return MovePlan.create(moves, ownedSlots, measurements);
+    return createPlan(moves, ownedSlots);
+  }
+
+  private MovePlan createPlan(List<PlannedMove> moves, Map<GroupId, SlotSet> ownedSlots) {
+    return MovePlan.create(
+        moves.stream().flatMap(this::splitMove).toList(), ownedSlots, measurements);
+  }
+
+  private Stream<PlannedMove> splitMove(PlannedMove move) {
+    return move.slots().ranges().stream()
+        .gather(Gatherers.windowFixed(MAX_RANGES_PER_MOVE))
+        .map(SlotSet::new)
+        .map(part ->
+            new PlannedMove(move.source(), move.target(), part, measurements.sumSizeBytes(part)));
   }
 
   private static Map<GroupId, SlotSet> listOwnedSlots(OwnershipSurvey survey) {

@@ -256,14 +256,11 @@ class SlotOperationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A planned move is not split to fit the HTTP body limit",
-      withExceptions = AssertionError.class)
   void plansScatteredSlotsAsMovesThatFitInAnHttpRequest() {
     SlotSet scattered =
         new SlotSet(
             IntStream.range(0, 1200)
-                .mapToObj(index -> new SlotRange(2 * index, 2 * index))
+                .mapToObj(index -> new SlotRange(12_000 + 2 * index, 12_000 + 2 * index))
                 .toList());
 
     List<PlannedMove> moves = planMove(scattered, TARGET);

@@ -20,6 +20,7 @@ import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
 import java.util.BitSet;
@@ -241,6 +242,17 @@ public final class Request {
     boolean isReserved = requireNonNull(resources).reserveForRetry(missingReplyBytes, onAvailable);
     missingReplyBytes = isReserved ? 0 : missingReplyBytes;
     return isReserved;
+  }
+
+  /** Returns whether the budget has refused {@link #reserveReplyMemory}. */
+  boolean isWaitingForReplyMemory() {
+    return requireNonNull(resources).getReservation().isWaiting();
+  }
+
+  /** Refuses a deferred request, and removes it from the waiters of the budget. */
+  void endWaitForReplyMemory() {
+    discardReply();
+    completeWithError(OverloadErrors.NO_REPLY_MEMORY);
   }
 
   /**

@@ -81,6 +81,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private final SessionCheck sessionCheck;
   private final Connection<E> connection;
   private final RecordPipeline pipeline;
+  private final ReplyMemoryTimer memoryTimer;
 
   // In the order of arrival: rejected, then submitted, then held.
   private final ArrayDeque<E> rejected = new ArrayDeque<>(0);
@@ -111,6 +112,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     this.sessionCheck = sessionCheck;
     this.connection = connection;
     pipeline = new RecordPipeline(service, loop, this);
+    memoryTimer = new ReplyMemoryTimer(loop, this::onProgress);
   }
 
   /** Adds {@code exchange}, whose request is the latest of the connection's sequence. */
@@ -212,6 +214,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   /** Answers every unfinished request with an error, and ignores the record service from now on. */
   public void close() {
     isClosed = true;
+    memoryTimer.cancel();
     cancelHoldTimer();
     for (E exchange : submitted) {
       Request request = exchange.getRequest();
@@ -263,11 +266,15 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       }
       switch (SlotRoute.findRoute(service.getActiveSession(), request)) {
         case SlotRoute.Execute _ -> {
-          if (request.needsReplyMemory() && !connection.reserveReplyMemory(next)) {
+          if (!request.needsReplyMemory() || connection.reserveReplyMemory(next)) {
+            submit(next);
+          } else if (request.isWaitingForReplyMemory() && memoryTimer.checkTimeout(request)) {
+            request.endWaitForReplyMemory();
+          } else {
             cancelHoldTimer();
             return;
           }
-          submit(next);
+          memoryTimer.cancel();
         }
         case SlotRoute.Hold(Reply timeoutError) -> {
           if (!isHoldOver) {
@@ -444,6 +451,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private void cancelHoldTimer() {
+    if (held.isEmpty()) {
+      memoryTimer.cancel();
+    }
     if (holdTimer != null) {
       holdTimer.cancel();
       holdTimer = null;

@@ -24,9 +24,6 @@ final class Exchange implements RequestRouter.Exchange {
    */
   private static final int GUARANTEED_REPLY_BYTES = 8 << 10;
 
-  private static final Reply OVERLOAD_ERROR =
-      OverloadErrors.createError("no memory is left for a reply of this size; retry later");
-
   /** Makes the client's reply from that of the leader. */
   interface ReplyMapper {
     /** Each reply that the mapper adds must pass through {@code localReplyReserver}. */
@@ -225,7 +222,7 @@ final class Exchange implements RequestRouter.Exchange {
     if (neededBytes <= GUARANTEED_REPLY_BYTES || localReply.equals(Reply.OK)) {
       memory.forceResize(neededBytes);
     } else if (!memory.tryResize(neededBytes)) {
-      return OVERLOAD_ERROR;
+      return OverloadErrors.NO_REPLY_MEMORY;
     }
     localReplyBytes += replyBytes;
     return localReply;
