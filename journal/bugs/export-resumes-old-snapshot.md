@@ -10,7 +10,6 @@ Found by an independent test of the backup tools, on real processes.
 
 **Cost.** A repeated run converts every group again.
 
-**The same in `import`.** After an interruption and `FLUSHALL`, it skipped the lines that it had written. It now starts a file again if none of their keys exists
-(`anInterruptedImportStartsAgainIfItsRecordsAreGone`). One missing key does not suffice, because a new start with `--overwrite` would undo clients' later writes. So a flush of only some groups can go unnoticed.
+**The same in `import`.** After an interruption and `FLUSHALL`, it skipped the lines that it had written. See [import-resumes-after-flush](import-resumes-after-flush.md).
 
 **Test.** `RestoreCompletenessTest.aRepeatedExportHasTheWritesSinceTheFailedRun`.

@@ -258,11 +258,13 @@ class PointInTimeRestoreTest {
       Conditions.waitUntil("half of the import", () -> client.execute(Commands.exists("k100")));
     }
     client.execute(Commands.delete("k0"));
+    client.execute(Commands.set("k1", "-1"));
     Cli.assertSucceeds(arguments);
 
-    assertThat(client.execute(Commands.exists("k0"))).isFalse();
-    for (int number = 1; number < 200; number++) {
-      assertThat(client.execute(Commands.increment("k" + number, 0))).isEqualTo(2L * number + 1);
+    // The deleted key has the value of its last line, and the modified key is not overwritten.
+    for (int number = 0; number < 200; number++) {
+      assertThat(client.execute(Commands.increment("k" + number, 0)))
+          .isEqualTo(number == 1 ? -1 : 2L * number + 1);
     }
     assertThat(backups).isEmptyDirectory();
 

@@ -211,6 +211,7 @@ class RestoreCompletenessTest {
       Conditions.waitUntil("saved progress", () -> client.execute(Commands.exists(keys.get(6))));
     }
     keys.forEach(key -> client.execute(Commands.delete(key)));
+    client.execute(Commands.set(keys.get(1), "written by a client"));
 
     Cli.assertSucceeds("import", configOption, progressOption, file);
 
@@ -236,6 +237,51 @@ class RestoreCompletenessTest {
       archiver.waitForOutput("Group 0: current");
       assertThat(backups.resolve("backup-000003")).exists();
     }
+  }
+
+  @Test
+  void aRunningArchiverReplacesADamagedManifest() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    Cli archiver = startArchiver();
+
+    Files.writeString(backups.resolve("backup-000001/manifest.json"), "{");
+
+    archiver.waitForOutput("Wrote backup-000002");
+    assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+  }
+
+  @Test
+  void theArchiverReportsAGroupOfItsBackupThatItsConfigurationLacks() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    Path configFile = cluster.getConfig().getFile().toAbsolutePath();
+    Path outdatedConfig =
+        Files.copy(configFile, clusters.createDirectory().resolve(configFile.getFileName()));
+    for (String name : List.of("secrets", "addresses")) {
+      Files.createSymbolicLink(
+          outdatedConfig.resolveSibling(name), configFile.resolveSibling(name));
+    }
+    cluster.addGroups(2);
+    createBackup();
+
+    try (Cli archiver = Cli.start("archive", "--config", outdatedConfig, "--directory", backups)) {
+      archiver.waitForOutput("Group 0: the backup has group 1, which group-changes lacks");
+    }
+  }
+
+  @Test
+  void theArchiverReportsAGapWhileTwoGroupsOwnASlot() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    Cli archiver = startArchiver();
+    List<MemberName> lostMembers = cluster.getLayout().getMembers(new GroupId(1));
+    cluster.kill(lostMembers);
+
+    Cli.assertSucceeds(
+        "claim-slots", configOption, "--group=0", "--lost-group=1", "--orphaned-slots=9000-9099");
+    cluster.start(lostMembers);
+
+    archiver.waitForOutput("Group 0: GAP: slots 9000-9099 have no single owner");
+    archiver.waitForOutput("Group 1: GAP: slots 9000-9099 have no single owner");
   }
 
   @Test

@@ -94,6 +94,10 @@ final class ArchiveWriter {
         : ownership.assignments().stream().map(SlotAssignment::recipient).filter(Objects::nonNull);
   }
 
+  void reportOwnership(ArchiveCoverage coverage) {
+    coverage.recordOwnership(archive, ownership);
+  }
+
   /** Returns whether the last reply has shown that the group's clock was set back. */
   boolean isClockSetBack() {
     return isClockSetBack;

@@ -2,7 +2,6 @@ package io.rejoindb.cli.backup;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
-import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -37,6 +36,9 @@ public final class ClusterArchiver {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
+  /** How often the latest manifest, which can have megabytes, is checked for damage. */
+  private static final Duration MANIFEST_CHECK_INTERVAL = Duration.ofSeconds(5);
+
   /** A backup that is dated further ahead is replaced, because no time before that selects it. */
   private static final Duration MAX_BACKUP_CLOCK_SKEW = Duration.ofMinutes(1);
 
@@ -48,14 +50,17 @@ public final class ClusterArchiver {
   private final PeerClient peers;
   private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
   private final Map<GroupId, Task> tasks = new HashMap<>();
+  private final ArchiveCoverage coverage;
   private volatile AdminClient admin;
   private volatile @Nullable BackupManifest latestManifest;
+  private long manifestReadNanos;
 
   private ClusterArchiver(
       Supplier<AdminClient> adminOpener, Path backups, ClusterBackup.Options options) {
     this.adminOpener = adminOpener;
     this.backups = backups;
     this.options = options;
+    coverage = new ArchiveCoverage(backups, System::nanoTime);
     admin = adminOpener.get();
     peers = new PeerClient(admin.getConfig());
   }
@@ -92,6 +97,7 @@ public final class ClusterArchiver {
         throw new IllegalStateException("the backup has failed", backup.exceptionNow());
       }
       backupName = readLatestBackup(backupName);
+      BackupManifest manifest = findLatestManifest();
       boolean needsBackup = false;
       boolean haveAllStarted = true;
       for (GroupId group : admin.getConfig().getLayout().getGroups()) {
@@ -102,7 +108,7 @@ public final class ClusterArchiver {
               "cannot archive group %s in %s: %s".formatted(group, backups, cause), cause);
         }
         haveAllStarted &= task.archiver.hasStarted();
-        needsBackup |= !task.archiver.continuesBackup(findLatestBackup(group));
+        needsBackup |= !task.archiver.continuesBackup(task.archiver.findBackup(manifest));
       }
       if (needsBackup && haveAllStarted && !isBackupRunning) {
         backup = threads.submit(this::tryCreateBackup);
@@ -141,7 +147,7 @@ public final class ClusterArchiver {
   }
 
   private Task startTask(GroupId group, ExecutorService threads) {
-    GroupArchiver archiver = new GroupArchiver(backups, group, options.progress());
+    GroupArchiver archiver = new GroupArchiver(backups, group, coverage, options.progress());
     return new Task(
         archiver,
         threads.submit(() -> {
@@ -151,18 +157,33 @@ public final class ClusterArchiver {
   }
 
   /**
-   * Returns the name of the latest backup, and reads its manifest unless that is {@code knownName}.
+   * Returns the name of the latest backup, and reads its manifest unless that is {@code knownName}
+   * and was read recently.
    */
   private String readLatestBackup(String knownName) throws IOException {
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       String name = repository.findLatestName().orElse("");
       if (name.isEmpty()) {
         latestManifest = null;
-      } else if (!name.equals(knownName)) {
-        repository.checkCluster(admin.getConfig().getClusterId());
-        latestManifest =
+      } else if (!name.equals(knownName)
+          || System.nanoTime() - manifestReadNanos > MANIFEST_CHECK_INTERVAL.toNanos()) {
+        boolean isDamageReported = name.equals(knownName) && latestManifest == null;
+        BackupManifest manifest =
             repository.tryReadManifest(
-                name, damage -> options.progress().accept("Taking a backup, because " + damage));
+                name,
+                damage -> {
+                  if (!isDamageReported) {
+                    options.progress().accept("Taking a backup, because " + damage);
+                  }
+                });
+        manifestReadNanos = System.nanoTime();
+        if (manifest == null || !manifest.equals(latestManifest)) {
+          repository.checkCluster(admin.getConfig().getClusterId());
+          if (manifest != null) {
+            coverage.recordBackup(manifest);
+          }
+          latestManifest = manifest;
+        }
       }
       return name;
     }
@@ -172,7 +193,7 @@ public final class ClusterArchiver {
    * Returns null if no archive can continue the latest backup. That includes a backup from before
    * the removal of a group, whose release of its slots may never have been archived.
    */
-  private @Nullable GroupBackup findLatestBackup(GroupId group) {
+  private @Nullable BackupManifest findLatestManifest() {
     BackupManifest manifest = latestManifest;
     Set<GroupId> removedGroups = admin.getConfig().getLayout().changes().removedGroups();
     if (manifest == null
@@ -180,7 +201,7 @@ public final class ClusterArchiver {
         || !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
       return null;
     }
-    return manifest.findGroup(group).filter(backup -> backup.ownership() != null).orElse(null);
+    return manifest;
   }
 
   private void archiveGroup(GroupId group, GroupArchiver archiver)
@@ -192,7 +213,7 @@ public final class ClusterArchiver {
           busyPermits.acquire();
         }
         Duration delay =
-            archiver.archiveReply(log, admin.getConfig().getLayout(), findLatestBackup(group));
+            archiver.archiveReply(log, admin.getConfig().getLayout(), findLatestManifest());
         if (isBusy) {
           busyPermits.release();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.volume.ArchiveReply;
@@ -31,10 +32,11 @@ final class GroupArchiver {
   private static final long POLL_BYTES = 1 << 20;
 
   private static final Duration AGREED_TIME_POLL_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
+  static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
 
   private final Path backups;
   private final GroupId group;
+  private final ArchiveCoverage coverage;
   private final Consumer<String> progress;
   private volatile @Nullable ArchiveWriter writer;
 
@@ -48,7 +50,8 @@ final class GroupArchiver {
   private long caughtUpNanos = System.nanoTime();
   private long bytesSinceCaughtUp;
 
-  GroupArchiver(Path backups, GroupId group, Consumer<String> progress) {
+  GroupArchiver(Path backups, GroupId group, ArchiveCoverage coverage, Consumer<String> progress) {
+    this.coverage = coverage;
     this.backups = backups;
     this.group = group;
     this.progress = progress;
@@ -59,6 +62,13 @@ final class GroupArchiver {
     return writer != null;
   }
 
+  /** Returns this group's part of {@code manifest}, if an archive can continue it. Thread-safe. */
+  @Nullable GroupBackup findBackup(@Nullable BackupManifest manifest) {
+    return manifest == null
+        ? null
+        : manifest.findGroup(group).filter(backup -> backup.ownership() != null).orElse(null);
+  }
+
   /** Thread-safe. */
   boolean continuesBackup(@Nullable GroupBackup backup) {
     ArchiveWriter current = writer;
@@ -67,9 +77,14 @@ final class GroupArchiver {
         && !Objects.equals(backup, outdatedBackup);
   }
 
-  /** Archives one reply, and returns the delay before the next request, which may be negative. */
-  Duration archiveReply(LogClient log, ClusterLayout layout, @Nullable GroupBackup latestBackup)
+  /**
+   * Archives one reply, and returns the delay before the next request, which may be negative.
+   *
+   * @param manifest that of the latest backup, or null if no archive can continue it
+   */
+  Duration archiveReply(LogClient log, ClusterLayout layout, @Nullable BackupManifest manifest)
       throws IOException {
+    GroupBackup latestBackup = findBackup(manifest);
     ArchiveWriter current = writer;
     ArchiveRequest request = current == null ? ArchiveRequest.PROBE : current.createNextRequest();
     long requestNanos = System.nanoTime();
@@ -85,6 +100,7 @@ final class GroupArchiver {
     bytesSinceCaughtUp +=
         requireNonNull(current)
             .appendReply(new ArchiveReply(null, reply.entries(), coveredMillis, null));
+    current.reportOwnership(coverage);
     if (current.isClockSetBack()) {
       outdatedBackup = latestBackup;
       reportState("GAP: its clock was set back");
@@ -95,6 +111,7 @@ final class GroupArchiver {
       }
       return reply.entries().isEmpty() ? AGREED_TIME_POLL_DELAY : Duration.ZERO;
     }
+    coverage.recordCaughtUp(group, requestNanos);
     reportState(
         coveredMillis < 0
             ? "GAP: its members' clocks disagree"
@@ -103,7 +120,7 @@ final class GroupArchiver {
                 .filter(recipient -> recipient.value() >= layout.getGroupIdLimit())
                 .map("its slots have moved to group %s, which group-changes lacks"::formatted)
                 .findFirst()
-                .orElseGet(() -> describeBackup(latestBackup, coveredMillis)));
+                .orElseGet(() -> describeBackup(manifest, layout, coveredMillis)));
     long nowNanos = System.nanoTime();
     // The time that a request takes counts toward the next interval.
     Duration delay =
@@ -116,7 +133,16 @@ final class GroupArchiver {
     return delay.compareTo(MAX_POLL_DELAY) < 0 ? delay : MAX_POLL_DELAY;
   }
 
-  private String describeBackup(@Nullable GroupBackup latestBackup, long coveredMillis) {
+  private String describeBackup(
+      @Nullable BackupManifest manifest, ClusterLayout layout, long coveredMillis) {
+    if (manifest != null && manifest.layout().getGroupIdLimit() > layout.getGroupIdLimit()) {
+      for (GroupId backedUpGroup : manifest.layout().getGroups()) {
+        if (backedUpGroup.value() >= layout.getGroupIdLimit()) {
+          return "the backup has group %s, which group-changes lacks".formatted(backedUpGroup);
+        }
+      }
+    }
+    GroupBackup latestBackup = findBackup(manifest);
     if (latestBackup == null || !continuesBackup(latestBackup)) {
       usableBackup = null;
       return "waiting for a backup";
@@ -125,9 +151,20 @@ final class GroupArchiver {
       usableBackup = latestBackup;
     }
     return continuesBackup(usableBackup)
-        ? "current"
+        ? describeCoverage()
         : "waiting for its clock to reach the time of the backup, "
             + Instant.ofEpochMilli(latestBackup.timeMillis());
+  }
+
+  /** Returns the reported state while the slots may only be changing their owner. */
+  private String describeCoverage() {
+    if (coverage.isExact()) {
+      return "current";
+    }
+    SlotSet gapSlots = coverage.findGapSlots();
+    return gapSlots.isEmpty()
+        ? reportedState
+        : "GAP: slots %s have no single owner".formatted(gapSlots);
   }
 
   /**

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record RestorePoint(
     Path backups, String backupName, BackupManifest manifest, @Nullable Instant time) {
   /** How far a time is moved back to avoid an instant at which a slot changes its owner. */
-  private static final long MAX_ADJUSTMENT_MILLIS = 1000;
+  static final long MAX_ADJUSTMENT_MILLIS = 1000;
 
   /**
    * Selects the latest backup from before {@code time}. With a time, it skips damaged manifests,

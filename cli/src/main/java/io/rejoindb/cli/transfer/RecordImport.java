@@ -14,19 +14,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Validates files of JSON lines, then writes their records to a live cluster. */
 public final class RecordImport {
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_CHECKED_LINE_COUNT = 10_000;
+  private static final int MAX_PENDING_CHECK_COUNT = 512;
 
   private record Input(Path file, long checksum) {}
+
+  private record PendingCheck(int lineNumber, CompletableFuture<Reply> reply) {}
 
   private final RejoinClient client;
   private final ClusterId clusterId;
@@ -97,18 +103,30 @@ public final class RecordImport {
 
   private WriteCounts importFile(Input input) {
     Path progressFile = getProgressFile(input);
-    long savedLineCount = readProgress(progressFile);
-    long doneLineCount = hasImportedKey(input.file(), savedLineCount) ? savedLineCount : 0;
+    int doneLineCount = Math.clamp(readProgress(progressFile), 0, Integer.MAX_VALUE - 1);
+    BitSet missingLines = findMissingLines(input.file(), doneLineCount);
     options
         .progress()
-        .accept("Importing %s from line %d".formatted(input.file(), doneLineCount + 1));
+        .accept(
+            "Importing %s from line %d".formatted(input.file(), doneLineCount + 1)
+                + (missingLines.isEmpty()
+                    ? ""
+                    : ", and %d earlier records whose keys no longer exist"
+                        .formatted(missingLines.cardinality())));
     RecordWriter writer = new RecordWriter(client, options);
     try (RecordParser parser = new RecordParser(input.file())) {
       long saveNanos = System.nanoTime();
+      boolean skipsRecord = false;
       for (Change.Write part; (part = parser.readPart()) != null; ) {
-        if (parser.getLineNumber() <= doneLineCount) {
+        if (part.baseKey() == null) {
+          skipsRecord =
+              parser.getLineNumber() <= doneLineCount
+                  && !missingLines.get((int) parser.getLineNumber());
+        }
+        if (skipsRecord) {
           continue;
         }
+        // A missing record moves the progress back, because a later line may replace its value.
         if (part.baseKey() == null && System.nanoTime() - saveNanos >= 0) {
           var _ = saveProgress(writer, progressFile, parser.getLineNumber() - 1);
           saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
@@ -122,22 +140,35 @@ public final class RecordImport {
   }
 
   /**
-   * Returns whether any key of the first lines, at most {@code lineCount}, exists. If none does,
-   * the cluster was flushed since the interruption.
+   * Returns the numbers of the lines, up to {@code lineCount}, that start a record whose key does
+   * not exist, as after a flush.
    */
-  private boolean hasImportedKey(Path file, long lineCount) {
-    long lastLineNumber = Math.min(lineCount, MAX_CHECKED_LINE_COUNT);
+  private BitSet findMissingLines(Path file, int lineCount) {
+    BitSet missingLines = new BitSet();
+    Queue<PendingCheck> checks = new ArrayDeque<>();
     try (RecordParser parser = new RecordParser(file)) {
       for (Change.Write part;
-          (part = parser.readPart()) != null && parser.getLineNumber() <= lastLineNumber; ) {
-        Reply reply = client.execute(Command.read("EXISTS".getBytes(UTF_8), part.key()));
-        if (reply.equals(new Reply.Int(1))) {
-          return true;
+          (part = parser.readPart()) != null && parser.getLineNumber() <= lineCount; ) {
+        if (part.baseKey() == null) {
+          checks.add(
+              new PendingCheck(
+                  (int) parser.getLineNumber(),
+                  client.submit(Command.read("EXISTS".getBytes(UTF_8), part.key()))));
+        }
+        if (checks.size() == MAX_PENDING_CHECK_COUNT) {
+          finishCheck(checks.remove(), missingLines);
         }
       }
-      return false;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+    checks.forEach(check -> finishCheck(check, missingLines));
+    return missingLines;
+  }
+
+  private static void finishCheck(PendingCheck check, BitSet missingLines) {
+    if (!RecordWriter.waitForReply(check.reply()).equals(new Reply.Int(1))) {
+      missingLines.set(check.lineNumber());
     }
   }
 

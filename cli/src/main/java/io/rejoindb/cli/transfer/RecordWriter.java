@@ -214,8 +214,12 @@ public final class RecordWriter {
     PendingCall call = pendingCalls.remove();
     call.names().forEach(pendingNames::remove);
     pendingBytes -= call.byteCount();
+    call.onReply().accept(waitForReply(call.reply()));
+  }
+
+  static Reply waitForReply(CompletableFuture<Reply> reply) {
     try {
-      call.onReply().accept(call.reply().join());
+      return reply.join();
     } catch (CompletionException failure) {
       throw (RejoinException) requireNonNull(failure.getCause());
     }

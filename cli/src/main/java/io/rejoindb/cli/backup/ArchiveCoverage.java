@@ -1,0 +1,103 @@
+package io.rejoindb.cli.backup;
+
+import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks whether the latest backup and the archives of all its groups give each slot exactly one
+ * owner, which a restore requires. Thread-safe.
+ */
+final class ArchiveCoverage {
+  private static final long MAX_HANDOVER_NANOS =
+      Duration.ofMillis(RestorePoint.MAX_ADJUSTMENT_MILLIS).toNanos();
+
+  private final Path backups;
+  private final LongSupplier nanoClock;
+  private final Map<GroupId, HistoryId> historyByGroup = new HashMap<>();
+  private final Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
+  private final Map<GroupId, Long> caughtUpNanosByGroup = new HashMap<>();
+
+  /** The slots that have had no single owner ever since {@link #inexactSinceNanos}. */
+  private SlotSet inexactSlots = SlotSet.EMPTY;
+
+  private long inexactSinceNanos;
+
+  ArchiveCoverage(Path backups, LongSupplier nanoClock) {
+    this.backups = backups;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Starts from {@code manifest} and the ownership files that continue it. */
+  synchronized void recordBackup(BackupManifest manifest) throws IOException {
+    historyByGroup.clear();
+    ownershipByGroup.clear();
+    for (GroupBackup backup : manifest.groups()) {
+      historyByGroup.put(backup.group(), backup.historyId());
+      ownershipByGroup.put(backup.group(), manifest.getOwnership(backup));
+      GroupArchive archive = new GroupArchive(backups, backup.group(), backup.historyId());
+      var _ = tryReplaceOwnership(archive, archive.findLastOwnership());
+    }
+    updateInexactSlots();
+  }
+
+  /** Records the last ownership in {@code archive}, which is null if it has none. */
+  synchronized void recordOwnership(GroupArchive archive, @Nullable SlotOwnership ownership) {
+    if (tryReplaceOwnership(archive, ownership)) {
+      updateInexactSlots();
+    }
+  }
+
+  /** Records that the archive has every entry that {@code group} committed before the request. */
+  synchronized void recordCaughtUp(GroupId group, long requestNanos) {
+    caughtUpNanosByGroup.put(group, requestNanos);
+  }
+
+  synchronized boolean isExact() {
+    return inexactSlots.isEmpty();
+  }
+
+  /**
+   * Returns the slots that have had no single owner for longer than a restore tolerates. The groups
+   * are polled at different times, so it waits until each has confirmed that, or is behind.
+   */
+  synchronized SlotSet findGapSlots() {
+    boolean isConfirmed =
+        nanoClock.getAsLong() - inexactSinceNanos > GroupArchiver.MAX_CURRENT_LAG.toNanos()
+            || ownershipByGroup.keySet().stream()
+                .map(group -> caughtUpNanosByGroup.getOrDefault(group, inexactSinceNanos))
+                .allMatch(nanos -> nanos - inexactSinceNanos > MAX_HANDOVER_NANOS);
+    return isConfirmed ? inexactSlots : SlotSet.EMPTY;
+  }
+
+  private boolean tryReplaceOwnership(GroupArchive archive, @Nullable SlotOwnership ownership) {
+    SlotOwnership known = ownershipByGroup.get(archive.group());
+    if (ownership == null
+        || known == null
+        || ownership.revision() <= known.revision()
+        || !archive.historyId().equals(historyByGroup.get(archive.group()))) {
+      return false;
+    }
+    ownershipByGroup.put(archive.group(), ownership);
+    return true;
+  }
+
+  private void updateInexactSlots() {
+    SlotSet currentSlots = SlotCoverage.compute(ownershipByGroup).getInexactSlots();
+    inexactSlots = inexactSlots.intersect(currentSlots);
+    if (inexactSlots.isEmpty()) {
+      inexactSlots = currentSlots;
+      inexactSinceNanos = nanoClock.getAsLong();
+    }
+  }
+}

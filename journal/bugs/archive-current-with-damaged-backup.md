@@ -1,0 +1,15 @@
+# A running archiver missed damage to the latest manifest
+
+Found by an independent test of the fixes to the backup tools, on real processes.
+
+**Symptom.** After the only manifest was truncated, it stayed `current` and took no backup, and every `--time` was refused.
+
+**Cause.** It read a manifest only when the latest backup's name changed.
+
+**Fix.** It reads the manifest every 5 seconds. Comparing sizes and modification times would miss a flipped bit.
+
+**Cost.** Those reads; not measured.
+
+**Not changed.** It does not read the backup's other files, so it misses damage to them.
+
+**Test.** `RestoreCompletenessTest.aRunningArchiverReplacesADamagedManifest`.

@@ -1,0 +1,13 @@
+# A repeated `import` skipped flushed records if one of their keys existed
+
+Found by an independent test of the fixes to the backup tools, on real processes.
+
+**Symptom.** After an interruption, `FLUSHALL` and one `SET` by a client, the repeated command exited with 0 and 3,477 of 5,000 keys.
+
+**Cause.** The first fix started a file again only if none of its first keys existed. That also missed a flush of only some groups.
+
+**Fix.** A resumed import checks the key of every earlier line, and writes the missing records in the order of the file. It keeps the existing ones, because starting again with `--overwrite` would undo clients' writes. While it writes earlier lines it saves their progress, so that a second interruption cannot leave the first of two values of a key.
+
+**Cost.** One pipelined `EXISTS` for each earlier record, outside `--rate`; not measured. A key that a client has deleted meanwhile is written again. After a second interruption, `--overwrite` can repeat more than a second's lines.
+
+**Test.** `RestoreCompletenessTest.anInterruptedImportStartsAgainIfItsRecordsAreGone` and `PointInTimeRestoreTest.importChecksEveryLineFirstAndResumes`. The latter took a deleted key that stayed absent as proof of resumption, which is this bug. It now takes a modified key that keeps its value.
