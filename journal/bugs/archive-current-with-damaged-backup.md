@@ -10,6 +10,6 @@ Found by an independent test of the fixes to the backup tools, on real processes
 
 **Cost.** Those reads; not measured.
 
-**Not changed.** It does not read the backup's other files, so it misses damage to them.
+**Open.** It does not read the backup's other files, so it stays `current` after damage to them, and a restore from that backup is refused. A fix must hash the whole backup repeatedly; none was tried. `theArchiverReplacesABackupWithADamagedFile` is expected to fail.
 
 **Test.** `RestoreCompletenessTest.aRunningArchiverReplacesADamagedManifest`.

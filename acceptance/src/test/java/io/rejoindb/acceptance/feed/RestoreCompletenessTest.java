@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exit code 0, and the archiver's state {@code current}, mean a complete and current result. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -248,6 +249,21 @@ class RestoreCompletenessTest {
     Files.writeString(backups.resolve("backup-000001/manifest.json"), "{");
 
     archiver.waitForOutput("Wrote backup-000002");
+    assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the archiver reads only the manifest of a backup",
+      withExceptions = AssertionError.class)
+  void theArchiverReplacesABackupWithADamagedFile() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    createBackup();
+    Files.writeString(backups.resolve("backup-000001/group-0/CURRENT"), "");
+
+    startArchiver();
+
     assertThat(exportAt(Instant.now())).contains(LOW_KEY);
   }
 
