@@ -8,8 +8,8 @@ import java.util.UUID;
  * One group's part in an unfinished move.
  *
  * @param peer the other group: the source in an import, and otherwise the target
- * @param sourceHistory the source's history when the move began
- * @param epoch the ownership epoch that the slots get; if {@link #isYielded}, the one that they had
+ * @param sourceHistory the source's history when the move began; see also {@link #createYield}
+ * @param epoch the ownership epoch that the slots get
  * @param freezeNumber counts the source's freezes; at the target, the one that it is ready for
  */
 public record SlotMove(
@@ -42,6 +42,16 @@ public record SlotMove(
     DROPPING
   }
 
+  /**
+   * Returns a release without a copy, of slots that were owned in {@code rowEpoch}. That takes the
+   * field of the source's history, which no release reads in such a move.
+   */
+  public static SlotMove createYield(
+      UUID id, SlotSet slots, GroupId peer, long peerEpoch, long rowEpoch) {
+    return new SlotMove(
+        id, slots, peer, new HistoryId(new UUID(0, rowEpoch)), peerEpoch, Step.RELEASED, 0);
+  }
+
   /** Returns the free space that an import needs. Compaction makes a second copy of the rows. */
   public static long computeNeededBytes(long sizeBytes) {
     return 2 * sizeBytes + MIN_AVAILABLE_BYTES;
@@ -69,11 +79,30 @@ public record SlotMove(
     return step == Step.RELEASED && freezeNumber == 0;
   }
 
+  /** Returns whether {@link #createYield} created this move, and not an earlier release. */
+  public boolean hasStoredRowEpoch() {
+    return isYielded() && sourceHistory.value().getMostSignificantBits() == 0;
+  }
+
   /**
-   * Returns whether the complete rows of this move are more recent than those of {@code other}. The
-   * rows that an owner has written in an epoch follow those that were copied to it for that epoch.
+   * Returns the epoch in which the rows were owned, or for which they were copied. For a move that
+   * an earlier release has yielded, it is only an upper bound.
+   */
+  public long getRowEpoch() {
+    return hasStoredRowEpoch() ? sourceHistory.value().getLeastSignificantBits() : epoch;
+  }
+
+  /**
+   * Returns whether the complete rows of this move are known to be more recent than those of {@code
+   * other}. The rows that an owner has written in an epoch follow those that were copied to it for
+   * that epoch.
    */
   public boolean hasNewerRowsThan(SlotMove other) {
-    return epoch != other.epoch ? epoch > other.epoch : isYielded() && !other.isYielded();
+    if (isYielded() && !hasStoredRowEpoch()) {
+      return false;
+    }
+    return getRowEpoch() != other.getRowEpoch()
+        ? getRowEpoch() > other.getRowEpoch()
+        : !other.hasStoredRowEpoch() && (isYielded() || other.isYielded());
   }
 }

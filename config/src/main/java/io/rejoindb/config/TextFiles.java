@@ -96,7 +96,7 @@ public final class TextFiles {
 
   /** Replaces {@code file} atomically and durably: a reader sees the old or the new text. */
   public static void replaceFile(Path file, String text, String permissions) throws IOException {
-    Path temporaryFile = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
+    Path temporaryFile = createTemporaryPath(file);
     try {
       createFile(temporaryFile, text, permissions);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -104,6 +104,20 @@ public final class TextFiles {
       Files.deleteIfExists(temporaryFile);
     }
     syncDirectory(file.toAbsolutePath().resolveSibling(""));
+  }
+
+  /** Throws unless {@link #replaceFile} can write its temporary file for {@code file}. */
+  public static void checkReplaceable(Path file) throws IOException {
+    Path temporaryFile = createTemporaryPath(file);
+    try {
+      createFile(temporaryFile, "\n", OWNER_ONLY);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private static Path createTemporaryPath(Path file) {
+    return file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID());
   }
 
   public static void syncDirectory(Path directory) throws IOException {

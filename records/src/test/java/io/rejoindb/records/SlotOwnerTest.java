@@ -147,8 +147,7 @@ class SlotOwnerTest {
     first.forceRecover(initialEntryCount);
     assertThat(first.claimSlots(SlotSet.EMPTY, second.id).accepted()).isTrue();
     cluster.isolateGroups();
-    cluster.groups.forEach(Group::publishHints);
-    cluster.runFor(Duration.ofSeconds(2));
+    exchangeHints();
     assertThat(first.call("GET {t}")).contains(DISPUTE_ERROR);
     assertThat(second.call("GET {t}")).contains(DISPUTE_ERROR);
 
@@ -170,6 +169,86 @@ class SlotOwnerTest {
 
     assertThat(resolveDisputes(first, second.id).accepted()).isTrue();
     assertThat(first.call("GET {t}")).isEqualTo("old");
+  }
+
+  @Test
+  void recoveredClaimantKeepsItsSlotsFromTheReturnedGroup() {
+    claimWhileLost(second, first);
+    second.call("SET {t} new");
+
+    second.forceRecover(second.replica.log.size());
+    assertThat(second.call("GET {t}")).isEqualTo("new");
+    exchangeHints();
+    assertThat(first.call("GET {t}")).contains(DISPUTE_ERROR);
+    assertThat(first.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
+  }
+
+  @Test
+  void forcedRecoveryDoesNotResolveADisputeBetweenTwoClaimants() {
+    cluster.isolateGroups(first);
+    second.claimSlots(SLOTS, first.id);
+    second.call("SET {t} second");
+    cluster.isolateGroups(first, second);
+    third.claimSlots(SLOTS, first.id, second.id);
+    third.call("SET {t} third");
+    cluster.isolateGroups();
+    assertThat(third.getOwnership().getHighestEpoch(SLOTS))
+        .isEqualTo(second.getOwnership().getHighestEpoch(SLOTS));
+
+    third.forceRecover(third.replica.log.size());
+    third.call("GET {s}");
+    exchangeHints();
+    for (Group claimant : List.of(second, third)) {
+      assertThat(claimant.call("GET {t}")).contains(DISPUTE_ERROR);
+      assertThat(claimant.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void administratorKeepsTheCopyOfTheReturnedGroupEvenIfTheClaimantIsRecovered() {
+    claimWhileLost(second, first);
+    second.call("SET {t} discarded");
+    int claimEntryCount = second.replica.log.size();
+
+    assertThat(resolveDisputes(second).accepted()).isTrue();
+    cluster.finishMoves();
+    exchangeHints();
+    assertThat(first.call("GET {t}")).isEqualTo("old");
+    assertThat(second.call("GET {t}")).endsWith("MOVED 0");
+    assertThat(second.replica.countRows(RowFamily.RECORD)).isZero();
+
+    second.forceRecover(claimEntryCount);
+    assertThat(second.call("GET {t}")).endsWith("MOVED 0");
+  }
+
+  @Test
+  void claimantKeepsItsCopyUnlessTheReturnedGroupRaisesItsEpoch() {
+    claimWhileLost(second, first);
+    second.call("SET {t} new");
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    List<RequestResult> results = new ArrayList<>();
+    second.mover.resolveDisputes(List.of(), results::add);
+    cluster.runUntil(
+        () -> !results.isEmpty() || cluster.messages.stream().anyMatch(cluster.isHeld));
+
+    // An earlier release gives this reply.
+    cluster.messages.stream()
+        .filter(cluster.isHeld)
+        .toList()
+        .forEach(message -> message.callback().accept(MoveReply.Status.ABSENT));
+    cluster.runUntil(() -> !results.isEmpty());
+    assertRefused(results.getFirst(), "group 0 has not taken over slots");
+    assertThat(second.call("GET {t}")).isEqualTo("new");
+  }
+
+  @Test
+  void restoredGroupIsNoLongerRetired() {
+    assertThat(cluster.<RequestResult>awaitResult(third.mover::retireGroup).accepted()).isTrue();
+    third.restoreBackup(third.replica.log.size());
+    third.replica.runUntilIdle();
+
+    first.moveSlots(SLOTS, third);
+    assertThat(third.call("GET {t}")).isEqualTo("old");
   }
 
   @Test
@@ -220,6 +299,24 @@ class SlotOwnerTest {
     assertThat(second.claimSlots(SLOTS, third.id).accepted()).isTrue();
     assertThat(second.call("GET {t}")).isEqualTo("new");
     cluster.runUntil(() -> first.getOwnership().moves().isEmpty());
+  }
+
+  @Test
+  void yieldedRowsWithoutAnOwnerSurviveALeaderOfAnEarlierRelease() {
+    first.moveSlots(SLOTS, second);
+    second.moveSlots(SLOTS, third);
+    int releaseEntryCount = second.replica.log.size();
+    third.moveSlots(SLOTS, second);
+    second.forceRecover(releaseEntryCount);
+    second.call("DBSIZE");
+    first.forceRecover(initialEntryCount);
+    first.call("GET {s}");
+
+    // That leader sends this request, and deletes the rows if the reply is ACQUIRED.
+    MoveRequest request = new MoveRequest.Acquire(first.getOwnership().moves().getFirst());
+    MoveReply reply =
+        cluster.awaitResult(callback -> second.mover.handleRequest(request, callback));
+    assertThat(reply).isEqualTo(MoveReply.Status.ABSENT);
   }
 
   @Test
@@ -304,6 +401,11 @@ class SlotOwnerTest {
   private void moveAndOverwrite(Group target) {
     first.moveSlots(SLOTS, target);
     target.call("SET {t} new");
+  }
+
+  private void exchangeHints() {
+    cluster.groups.forEach(Group::publishHints);
+    cluster.runFor(Duration.ofSeconds(2));
   }
 
   private void claimWhileLost(Group claimant, Group lost) {

@@ -10,6 +10,7 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.GroupBatch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
@@ -53,6 +54,8 @@ public final class GroupRemover {
               + "; if their group is gone for good, see claim-slots");
     }
     if (survey.hasLeader(group)) {
+      // The retirement cannot be undone.
+      TextFiles.checkReplaceable(config.getGroupChangesFile());
       // A move may have started since the survey.
       RequestResult result =
           client.send(survey.getLeader(group), group, new AdminAction.RetireGroup());
@@ -60,7 +63,17 @@ public final class GroupRemover {
         throw new AdminException("group %s was not removed: %s".formatted(group, result.detail()));
       }
     }
-    config.writeLayout(config.readCurrentLayout().withoutGroup(group));
+    try {
+      config.writeLayout(config.readCurrentLayout().withoutGroup(group));
+    } catch (IOException e) {
+      if (!survey.hasLeader(group)) {
+        throw e;
+      }
+      throw new AdminException(
+          "group %s now refuses all slots, but %s was not written (%s); run remove-group again"
+              .formatted(group, config.getGroupChangesFile(), e),
+          e);
+    }
   }
 
   /**

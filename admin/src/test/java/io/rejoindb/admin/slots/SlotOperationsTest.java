@@ -224,6 +224,35 @@ class SlotOperationsTest {
   }
 
   @Test
+  void retiresNoGroupIfTheConfigurationCannotBeWritten(@TempDir Path directory) {
+    emptyTarget();
+    moveConfiguration(directory);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .isInstanceOf(IOException.class);
+    assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @Test
+  void reportsTheRetirementIfTheWriteFailsAfterIt(@TempDir Path directory) {
+    emptyTarget();
+    cluster.acceptsAction = _ -> moveConfiguration(directory);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .hasMessageContainingAll("group 1 now refuses all slots", "run remove-group again");
+  }
+
+  /** Makes writes fail also for root, which ignores permissions. */
+  private boolean moveConfiguration(Path targetDirectory) {
+    return cluster
+        .config
+        .getGroupChangesFile()
+        .resolveSibling("")
+        .toFile()
+        .renameTo(targetDirectory.resolve("moved").toFile());
+  }
+
+  @Test
   void keepsALeaderlessGroupWhileItsReplicasRun() {
     emptyTarget();
     cluster.setLeader(TARGET, null);

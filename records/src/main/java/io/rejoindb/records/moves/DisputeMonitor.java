@@ -80,7 +80,9 @@ final class DisputeMonitor {
         context.createSurvey(),
         reply -> {
           if (reply instanceof MoveReply.Report report) {
-            reportedSlotsByGroup.put(group, findDuplicatedSlots(initial, report.ownership()));
+            reportedSlotsByGroup.put(
+                group,
+                findDuplicatedSlots(initial, context.getCommittedOwnership(), report.ownership()));
           }
           polledGroups.remove(group);
           updateDisputes();
@@ -88,8 +90,7 @@ final class DisputeMonitor {
   }
 
   /** A slot that has had one epoch here since {@code initial} cannot have moved meanwhile. */
-  private BitSet findDuplicatedSlots(SlotOwnership initial, SlotOwnership other) {
-    SlotOwnership own = context.getCommittedOwnership();
+  static BitSet findDuplicatedSlots(SlotOwnership initial, SlotOwnership own, SlotOwnership other) {
     BitSet duplicated = new BitSet();
     initial.getOwnedSlots().intersect(other.getOwnedSlots()).toBits().stream()
         .filter(slot -> !other.needsConfirmation() && own.getEpoch(slot) == initial.getEpoch(slot))

@@ -7,43 +7,93 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the disputes that a {@link DisputeMonitor} has found, at an administrator's request. The
- * group gives up the slots whose other owner answers, and keeps those whose other owner is lost.
+ * Ends a group's disputes at an administrator's request. The group gives up the slots whose other
+ * owner answers, even those that it serves after a claim, and keeps those whose other owner is
+ * lost.
  */
 final class DisputeResolver {
   private final MoveContext context;
-  private final SlotSet slots;
+  private final SlotOwnership initialOwnership;
   private final Consumer<RequestResult> callback;
+  private SlotSet slots;
 
   DisputeResolver(MoveContext context, Consumer<RequestResult> callback) {
     this.context = context;
+    initialOwnership = context.getCommittedOwnership();
     slots = context.writer.getDisputedSlots();
     this.callback = callback;
   }
 
   /** After an accepted result, the group may need the confirmation that releases the slots. */
   void start(List<GroupId> lostGroups, long timeoutNanos) {
-    if (slots.isEmpty()) {
-      callback.accept(
-          RequestResult.reject("group %s has no disputed slots".formatted(context.group)));
-      return;
-    }
     GroupSurvey survey =
         new GroupSurvey(
-            context,
-            slots,
-            lostGroups::contains,
-            reports ->
-                context.commitStep(keyspace -> resolveDisputes(keyspace, reports), callback));
+            context, initialOwnership.getOwnedSlots(), lostGroups::contains, this::handleReports);
     survey.start(timeoutNanos, reason -> callback.accept(RequestResult.reject(reason)));
   }
 
-  private RequestResult resolveDisputes(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
-    SlotOwnership own = keyspace.getOwnership();
+  private void handleReports(List<MoveReply.Report> reports) {
+    SlotOwnership own = context.getCommittedOwnership();
+    for (MoveReply.Report report : reports) {
+      slots =
+          slots.union(
+              SlotSet.ofBits(
+                  DisputeMonitor.findDuplicatedSlots(initialOwnership, own, report.ownership())));
+    }
+    RequestResult refusal = findRefusal(own, reports);
+    if (refusal == null) {
+      raiseEpochs(reports, 0);
+    } else {
+      callback.accept(refusal);
+    }
+  }
+
+  /**
+   * Gives the other owners, from {@code reportIndex} on, a higher epoch than this group's. This
+   * group then yields to them again if a forced recovery loses the resolution.
+   */
+  private void raiseEpochs(List<MoveReply.Report> reports, int reportIndex) {
+    if (reportIndex == reports.size()) {
+      context.commitStep(keyspace -> resolveDisputes(keyspace, reports), callback);
+      return;
+    }
+    MoveReply.Report report = reports.get(reportIndex);
+    SlotOwnership other = report.ownership();
+    BitSet outranked = new BitSet();
+    other.getOwnedSlots().intersect(slots).toBits().stream()
+        .filter(slot -> other.getEpoch(slot) <= initialOwnership.getEpoch(slot))
+        .forEach(outranked::set);
+    if (outranked.isEmpty()) {
+      raiseEpochs(reports, reportIndex + 1);
+      return;
+    }
+    SlotSet yielded = SlotSet.ofBits(outranked);
+    long epoch =
+        SlotAssignment.computeAdoptionEpoch(
+            OwnershipConfirmer.findHighestEpoch(context, reports, yielded));
+    context.sendRequest(
+        report.group(),
+        new MoveRequest.Acquire(
+            SlotMove.createYield(context.port.drawMoveId(), yielded, report.group(), epoch, 0)),
+        reply -> {
+          if (reply == MoveReply.Status.ACQUIRED) {
+            raiseEpochs(reports, reportIndex + 1);
+          } else {
+            callback.accept(
+                RequestResult.reject(
+                    "group %s has not taken over slots %s; it needs a leader of this release, and no move of them; run again"
+                        .formatted(report.group(), yielded)));
+          }
+        });
+  }
+
+  private @Nullable RequestResult findRefusal(SlotOwnership own, List<MoveReply.Report> reports) {
     if (own.needsConfirmation()
         || !own.getOwnedSlots().containsAll(slots)
         || own.moves().stream().anyMatch(SlotMove::isUndecided)
@@ -51,6 +101,17 @@ final class DisputeResolver {
       return RequestResult.reject(
           "a group is confirming its slots, or group %s is moving some; run again afterwards"
               .formatted(context.group));
+    }
+    return slots.isEmpty()
+        ? RequestResult.reject("group %s has no disputed slots".formatted(context.group))
+        : null;
+  }
+
+  private RequestResult resolveDisputes(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
+    SlotOwnership own = keyspace.getOwnership();
+    RequestResult refusal = findRefusal(own, reports);
+    if (refusal != null) {
+      return refusal;
     }
     SlotSet kept = slots;
     for (MoveReply.Report report : reports) {

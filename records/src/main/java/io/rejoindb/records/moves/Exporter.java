@@ -232,7 +232,7 @@ final class Exporter implements CopyStream.Listener {
             .filter(ownership -> !ownership.needsConfirmation())
             .map(ownership ->
                 ownership.selectSlots(
-                    assignment -> assignment.isOwned() && assignment.epoch() >= move.epoch()))
+                    assignment -> assignment.isOwned() && assignment.epoch() >= move.getRowEpoch()))
             .reduce(SlotSet.EMPTY, SlotSet::union);
     if (ownedElsewhere.containsAll(move.slots())) {
       startDrop(move);

@@ -2,6 +2,7 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import java.util.function.Consumer;
 
@@ -86,7 +87,9 @@ final class ImportSteps {
 
   static MoveReply acquireSlots(MoveContext context, KeyspaceWriter keyspace, SlotMove released) {
     SlotMove move = Importer.findImport(keyspace, released.id());
-    if (move != null
+    if (released.hasStoredRowEpoch()) {
+      raiseEpoch(keyspace, released);
+    } else if (move != null
         && move.step() == SlotMove.Step.READY
         && move.freezeNumber() == released.freezeNumber()
         && move.slots().equals(released.slots())) {
@@ -103,6 +106,17 @@ final class ImportSteps {
             .containsAll(released.slots())
         ? MoveReply.Status.ACQUIRED
         : Importer.describeImport(keyspace, released.id());
+  }
+
+  /** Serves a {@link DisputeResolver}, whose group is about to yield slots that both groups own. */
+  private static void raiseEpoch(KeyspaceWriter keyspace, SlotMove yielded) {
+    SlotOwnership own = keyspace.getOwnership();
+    SlotSet slots =
+        own.selectSlots(assignment -> assignment.isOwned() && assignment.epoch() < yielded.epoch())
+            .intersect(yielded.slots());
+    if (!slots.isEmpty() && !own.needsConfirmation() && own.listMoves(slots).isEmpty()) {
+      keyspace.setOwnership(own.assignSlots(slots, yielded.epoch(), null), slots);
+    }
   }
 
   static MoveReply discardImport(KeyspaceWriter keyspace, MoveRequest.Discard request) {

@@ -56,6 +56,9 @@ final class MoveSession {
         && context.getGroupIdLimit() > 1) {
       OwnershipConfirmer.startHistory(keyspace, context.writer.getSession().history());
       context.storeGroupIdLimit(() -> {});
+      if (context.writer.getSession().history().isRestored()) {
+        context.writer.openQueue().addTask(Retirement::cancelRetirement);
+      }
     } else {
       updateDrivers();
     }

@@ -177,15 +177,12 @@ final class OwnershipConfirmer {
     yielded.forEach((part, slots) ->
         SlotTransfers.releaseSlots(
             keyspace,
-            new SlotMove(
+            SlotMove.createYield(
                 context.port.drawMoveId(),
                 slots,
                 part.claim.group,
-                context.getHistory(),
-                part.ownEpoch,
-                SlotMove.Step.RELEASED,
-                0),
-            part.claim.epoch,
+                part.claim.epoch,
+                part.ownEpoch),
             0));
     SlotOwnership own = keyspace.getOwnership();
     SlotSet kept = own.getOwnedSlots();
@@ -250,15 +247,16 @@ final class OwnershipConfirmer {
     return yielded;
   }
 
-  /** Two unconfirmed owners compare the same values, so exactly one of them yields. */
+  /**
+   * Two unconfirmed owners compare the same values, so exactly one of them yields. A confirmed
+   * owner without a higher epoch has not received the slots from this group, so both keep their
+   * rows, and the {@link DisputeMonitor} applies.
+   */
   private boolean outranksOwner(Claim claim, long ownEpoch) {
     return switch (claim.evidence) {
-      case SERVED, READY ->
-          !context.port.isRemoved(claim.group)
-              || !SlotAssignment.isSupersededByAdoption(claim.epoch, ownEpoch);
       case OWNED_UNCONFIRMED ->
           Claim.ORDER.compare(claim, new Claim(context.group, ownEpoch, claim.evidence)) > 0;
-      case GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
+      case SERVED, READY, GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
     };
   }
 
@@ -279,7 +277,8 @@ final class OwnershipConfirmer {
       boolean isReady = isConfirmed && move.step() == SlotMove.Step.READY;
       if (isReady || move.step() == SlotMove.Step.RELEASED) {
         Claim claim =
-            new Claim(report.group(), move.epoch(), isReady ? Evidence.READY : Evidence.NEWER_ROWS);
+            new Claim(
+                report.group(), move.getRowEpoch(), isReady ? Evidence.READY : Evidence.NEWER_ROWS);
         move.slots().ranges().forEach(range -> visitor.accept(range, claim));
       }
     }

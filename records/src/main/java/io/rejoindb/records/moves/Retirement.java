@@ -32,6 +32,13 @@ final class Retirement {
     return RequestResult.accept("group %s takes no further slots".formatted(context.group));
   }
 
+  /** A restored cluster has a configuration of its own, which may list the group. */
+  static void cancelRetirement(KeyspaceWriter keyspace) {
+    if (SlotRows.readRow(keyspace, KEY) != null) {
+      SlotRows.dropRow(keyspace, KEY, null);
+    }
+  }
+
   /** Returns why the group takes no slots, or null if it is not retired. */
   static @Nullable String findRefusal(MoveContext context, KeyspaceWriter keyspace) {
     return SlotRows.readRow(keyspace, KEY) == null

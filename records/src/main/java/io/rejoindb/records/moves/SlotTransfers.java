@@ -21,15 +21,10 @@ final class SlotTransfers {
 
   /** Gives the slots of {@code move} to its peer, and hides their {@code keyCount} records. */
   static void releaseSlots(KeyspaceWriter keyspace, SlotMove move, long keyCount) {
-    releaseSlots(keyspace, move, move.epoch(), keyCount);
-  }
-
-  /** As above, but records that the peer has the slots in {@code peerEpoch}. */
-  static void releaseSlots(KeyspaceWriter keyspace, SlotMove move, long peerEpoch, long keyCount) {
     keyspace.setOwnership(
         keyspace
             .getOwnership()
-            .assignSlots(move.slots(), peerEpoch, move.peer())
+            .assignSlots(move.slots(), move.epoch(), move.peer())
             .withMove(move.withStep(SlotMove.Step.RELEASED)),
         move.slots());
     SlotRows.addKeyCount(keyspace, -keyCount);
