@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes the build of
-its time; [the manual](../README.md#documentation) describes today's.
+its time; [the manual](../README.md#documentation) describes today's. [bugs/](bugs/) has one file for each bug: who found it, its cause, the fix and the test.
 
 ## Protocol and recovery
 
