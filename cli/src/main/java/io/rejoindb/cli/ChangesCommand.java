@@ -11,6 +11,7 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TextFiles;
+import io.rejoindb.config.TlsFiles;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,6 +73,7 @@ final class ChangesCommand implements Callable<Integer> {
           "Print the cursor after the changes, for the consumer to save. The cursor file is then only read.")
   boolean printsCursor;
 
+  private List<String> credentialTexts;
   private RejoinClient client;
   private ChangeFeed feed;
 
@@ -92,11 +95,24 @@ final class ChangesCommand implements Callable<Integer> {
   }
 
   private RejoinClient createClient(ClusterConfig config) {
-    AccessRole role =
-        Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
-            ? AccessRole.READ_ONLY
-            : AccessRole.APPLICATION;
-    return ClusterClients.createBuilder(config, addressFile, role).build();
+    credentialTexts = readCredentialTexts(config);
+    return ClusterClients.createBuilder(config, addressFile, selectRole(config)).build();
+  }
+
+  private static AccessRole selectRole(ClusterConfig config) {
+    return Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
+        ? AccessRole.READ_ONLY
+        : AccessRole.APPLICATION;
+  }
+
+  /** Returns the contents of the password file and the CA file, as far as they exist. */
+  private static List<String> readCredentialTexts(ClusterConfig config) {
+    return Stream.concat(
+            Stream.of(config.getSecrets().getPasswordFile(selectRole(config))),
+            config.findTlsFiles().map(TlsFiles::caFile).stream())
+        .filter(Files::exists)
+        .map(TextFiles::readText)
+        .toList();
   }
 
   private ChangeFeed openFeed(RejoinClient client) throws IOException, InterruptedException {
@@ -156,12 +172,14 @@ final class ChangesCommand implements Callable<Integer> {
         throw failure;
       }
       printFailure(failure);
-      replaceClient(config);
+      if (!credentialTexts.equals(readCredentialTexts(config))) {
+        replaceClient(config);
+      }
       return List.of();
     }
   }
 
-  /** Reads the password and the CA file again, which may have been rotated. */
+  /** Takes a rotated password or CA file, but forgets the addresses that were learned. */
   private void replaceClient(ClusterConfig config) {
     RejoinClient previous = client;
     client = createClient(config);

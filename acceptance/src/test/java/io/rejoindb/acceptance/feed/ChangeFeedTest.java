@@ -19,6 +19,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.scheduler.FaultKind;
 import io.rejoindb.testbed.scheduler.FaultPlanner;
 import io.rejoindb.testbed.scheduler.Scheduler;
@@ -266,6 +267,35 @@ class ChangeFeedTest {
       TextFiles.replaceFile(passwordFile, password, TextFiles.OWNER_ONLY);
 
       changes.waitForOutput("paid");
+    }
+  }
+
+  @Test
+  void commandKeepsLearnedAddressesAfterATimeout() throws Exception {
+    LocalCluster cluster = startCluster(1, Map.of());
+    Path addressFile = clusters.createDirectory().resolve("addresses");
+    Files.copy(cluster.getConfig().findAddressFile().orElseThrow(), addressFile);
+    clusters.connect(cluster).execute(Commands.set("order", "paid"));
+
+    try (Cli changes =
+        Cli.start(
+            "changes",
+            "--config",
+            cluster.getConfig().getFile(),
+            "--addresses",
+            addressFile,
+            "--existing")) {
+      changes.waitForOutput("paid");
+      TextFiles.replaceFile(addressFile, "", TextFiles.OWNER_ONLY);
+      for (ServerProcess process : cluster.getAllProcesses()) {
+        process.pause();
+      }
+      changes.waitForOutput("rejoindb: ");
+      cluster.getAllProcesses().forEach(ServerProcess::resume);
+      cluster.waitUntilHealthy();
+      clusters.connect(cluster).execute(Commands.set("order", "shipped"));
+
+      changes.waitForOutput("shipped");
     }
   }
 

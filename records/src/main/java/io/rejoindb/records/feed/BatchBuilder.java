@@ -12,6 +12,7 @@ import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.ReplyResources;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.feed.Change;
@@ -54,6 +55,8 @@ public final class BatchBuilder {
   private boolean hasRewound;
   private long batchBytes;
   private boolean isFull;
+  private LogIndex checkpointIndex = LogIndex.ZERO;
+  private EntryMark checkpointMark = EntryMark.NONE;
 
   /**
    * With a {@code copySlot}, the copy of the existing records starts at that slot at the latest.
@@ -127,8 +130,19 @@ public final class BatchBuilder {
     }
   }
 
+  /**
+   * Makes {@link #buildBatch} check that the batch has passed the last mark of {@code snapshot}.
+   */
+  public void setCheckpoint(RowView snapshot) {
+    checkpointIndex = snapshot.getAppliedIndex();
+    checkpointMark = Timeline.readLastMark(snapshot);
+  }
+
   /** Returns the batch. {@code commitIndex} is the latest that a query has reported. */
   public ChangeBatch buildBatch(LogIndex commitIndex) {
+    if (!checkpointIndex.isAfter(position.index())) {
+      checkMarkPassed(checkpointMark.number());
+    }
     ChangeBatch.State state;
     if (slots.isEmpty() && !transactions.isEmpty()) {
       state = ChangeBatch.State.ENDED;
@@ -181,6 +195,7 @@ public final class BatchBuilder {
     batchBytes += overheadBytes;
     ChangeDecoder.DecodedEntry entry =
         StreamStarts.limitToStream(decoder.decodeEntry(data), start.streamRevision());
+    checkMarkPassed(entry.mark().number() - 1);
     OwnershipChange change =
         OwnershipChange.compare(slots, start.streamRevision(), entry.ownership());
     if (!change.acquired().isEmpty() && !transactions.isEmpty()) {
@@ -208,6 +223,14 @@ public final class BatchBuilder {
       mark = entry.mark();
     }
     return true;
+  }
+
+  /** An entry without data has no mark, so a rollback can give its index to a write. */
+  private void checkMarkPassed(long markNumber) {
+    if (mark.isPresent() && mark.number() < markNumber) {
+      throw new CommandException(
+          "CURSORINVALID the cursor is from before a rollback of group " + start.group());
+    }
   }
 
   private void addTransaction(CommittedTransaction transaction) {

@@ -27,7 +27,7 @@ public final class FeedCursorCodec {
 
   private FeedCursorCodec() {}
 
-  static String formatCursor(FeedCursor cursor) {
+  public static String formatCursor(FeedCursor cursor) {
     byte[] body = Encoder.encode(cursor, FeedCursorCodec::writeCursor);
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + body.length);
     bytes.putInt(Checksums.compute(ByteBuffer.wrap(body))).put(body);

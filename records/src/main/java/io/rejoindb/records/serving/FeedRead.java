@@ -86,7 +86,9 @@ final class FeedRead {
     if (!Timeline.read(snapshot).contains(cursor.mark())) {
       throw createOtherHistoryError();
     }
-    queryEntries(new BatchBuilder(cursor, arguments.copySlot(), memory));
+    BatchBuilder batch = new BatchBuilder(cursor, arguments.copySlot(), memory);
+    batch.setCheckpoint(snapshot);
+    queryEntries(batch);
   }
 
   private void resolveHandoff(FeedCursor.Handoff handoff, RowView snapshot) {
