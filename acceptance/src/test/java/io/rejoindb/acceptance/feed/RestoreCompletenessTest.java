@@ -180,6 +180,21 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aBackupStartsAgainWithoutAGroupThatWasRemovedAndStopped() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    client.execute(Commands.set(HIGH_KEY, "1"));
+    AdminClient outdatedAdmin = cluster.getAdmin();
+    List<MemberName> removedMembers = cluster.getLayout().getMembers(new GroupId(1));
+    Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=0");
+    Cli.assertSucceeds("remove-group", configOption, "--group=1");
+    cluster.kill(removedMembers);
+
+    createBackupInProcess(outdatedAdmin, _ -> {});
+
+    assertThat(exportRecords("--backup=" + backups)).contains(HIGH_KEY);
+  }
+
+  @Test
   void aRepeatedExportHasTheWritesSinceTheFailedRun() throws Exception {
     startCluster(2, Cli.getLauncher());
     Path directory = clusters.createDirectory();

@@ -67,6 +67,15 @@ public final class ClusterBackup {
   /** What a group's copy must include. */
   private record CommittedPrefix(HistoryId historyId, LogIndex lastIndex) {}
 
+  /** A group that the backup waits for was removed, and so may never answer again. */
+  private static final class GroupRemovedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    GroupRemovedException(GroupId group) {
+      super("group " + group + " was removed");
+    }
+  }
+
   private static final int MAX_TIME_REQUEST_COUNT = 10;
 
   private final AdminClient admin;
@@ -99,7 +108,13 @@ public final class ClusterBackup {
     try (BackupRepository repository = new BackupRepository(Files.createDirectories(directory));
         PeerClient images = new PeerClient(admin.getConfig())) {
       repository.prepareForWriting();
-      return new ClusterBackup(admin, repository, images, options).copyAllGroups();
+      for (AdminClient current = admin; ; current = current.withCurrentLayout()) {
+        try {
+          return new ClusterBackup(current, repository, images, options).copyAllGroups();
+        } catch (GroupRemovedException removal) {
+          options.progress().accept("Starting again, because " + removal.getMessage());
+        }
+      }
     }
   }
 
@@ -108,6 +123,12 @@ public final class ClusterBackup {
     repository.checkCluster(config.getClusterId());
     Instant startedAt = Instant.now();
     repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+    for (GroupId group : config.getLayout().changes().removedGroups()) {
+      repository
+          .getDisk()
+          .deleteRecursively(
+              BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group));
+    }
     Map<GroupId, GroupBackup> copies = new TreeMap<>();
     Collection<GroupId> pendingGroups = config.getLayout().getGroups();
     RetryDeadline deadline = new RetryDeadline(options.groupTimeout(), options.progress());
@@ -181,6 +202,7 @@ public final class ClusterBackup {
                 "Group %s: position %s from %s".formatted(group, backup.position(), source.name()));
         return backup;
       } catch (ImageUnavailableException | CorruptDataException failure) {
+        checkNotRemoved(group);
         deadline.waitForRetry("group " + group + ": " + failure.getMessage());
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
@@ -194,8 +216,15 @@ public final class ClusterBackup {
       if (prefix.isPresent()) {
         return prefix.get();
       }
+      checkNotRemoved(group);
       deadline.waitForRetry(
           "group " + group + " to answer with a leader and a majority of its voters");
+    }
+  }
+
+  private void checkNotRemoved(GroupId group) {
+    if (admin.getConfig().readCurrentLayout().isRemoved(group)) {
+      throw new GroupRemovedException(group);
     }
   }
 
