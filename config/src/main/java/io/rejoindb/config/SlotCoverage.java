@@ -2,6 +2,7 @@ package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.GroupId;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Map;
 
 /**
@@ -16,7 +17,7 @@ public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTrans
     SlotSet duplicated = SlotSet.EMPTY;
     SlotSet inTransit = SlotSet.EMPTY;
     for (SlotOwnership ownership : ownershipByGroup.values()) {
-      BitSet slots = ownership.getOwnedSlots().toBits();
+      BitSet slots = findCoveredSlots(ownership, ownershipByGroup.values());
       if (slots.intersects(owned)) {
         duplicated = duplicated.union(SlotSet.ofBits(owned).intersect(SlotSet.ofBits(slots)));
       }
@@ -31,6 +32,24 @@ public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTrans
     }
     return new SlotCoverage(
         SlotSet.ALL.subtract(SlotSet.ofBits(owned)).subtract(inTransit), duplicated, inTransit);
+  }
+
+  /**
+   * Omits the slots that a confirmation will give up, since another group has released newer rows.
+   */
+  private static BitSet findCoveredSlots(
+      SlotOwnership owner, Collection<SlotOwnership> ownerships) {
+    BitSet slots = owner.getOwnedSlots().toBits();
+    if (owner.needsConfirmation()) {
+      ownerships.stream()
+          .flatMap(ownership -> ownership.moves().stream())
+          .filter(move -> move.step() == SlotMove.Step.RELEASED)
+          .forEach(move ->
+              move.slots().toBits().stream()
+                  .filter(slot -> move.getRowEpoch() > owner.getEpoch(slot))
+                  .forEach(slots::clear));
+    }
+    return slots;
   }
 
   public SlotSet getInexactSlots() {

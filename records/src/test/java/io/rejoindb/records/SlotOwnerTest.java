@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static io.rejoindb.records.SlotMoveTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
@@ -14,6 +15,7 @@ import io.rejoindb.records.store.RowFamily;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -317,6 +319,37 @@ class SlotOwnerTest {
     MoveReply reply =
         cluster.awaitResult(callback -> second.mover.handleRequest(request, callback));
     assertThat(reply).isEqualTo(MoveReply.Status.ABSENT);
+  }
+
+  @Test
+  void unconfirmedOwnerDoesNotCoverSlotsOfWhichAnotherGroupHasNewerRows() {
+    moveAndOverwrite(second);
+    releaseWithoutAcquisition(second, first);
+    cluster.isolateGroups(third);
+    cluster.messages.clear();
+    first.forceRecover(initialEntryCount);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    SlotCoverage coverage =
+        SlotCoverage.compute(
+            Map.of(first.id, first.getOwnership(), second.id, second.getOwnership()));
+    assertThat(coverage.getInexactSlots()).isEqualTo(SLOTS);
+  }
+
+  @Test
+  @ExpectedToFail("a source cannot tell a confirmation without it from an acquisition")
+  void returningLostSourceKeepsReleasedRowsThatTheOwnerNeverAcquired() {
+    moveAndOverwrite(second);
+    releaseWithoutAcquisition(second, first);
+    cluster.isolateGroups(second);
+    cluster.messages.clear();
+    first.forceRecover(initialEntryCount);
+    first.claimSlots(SlotSet.EMPTY, second.id);
+
+    cluster.isolateGroups();
+    second.replica.restartSession();
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(second.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
   }
 
   @Test

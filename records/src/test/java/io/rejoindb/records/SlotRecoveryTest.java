@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,6 +211,23 @@ class SlotRecoveryTest {
   }
 
   @Test
+  void targetDropsAnImportOfSlotsThatTheSourceHasPartlyAdopted() {
+    SlotSet adoptedSlots = SteppedCluster.getSlotOfTag("s");
+    cluster.startMoveAndHold(SLOTS.union(adoptedSlots), MoveRequest.Acquire.class::isInstance);
+    cluster.messages.removeIf(cluster.isHeld);
+    cluster.isolateGroups(target);
+    assertThat(source.claimSlots(adoptedSlots, target.id).accepted()).isTrue();
+    assertThat(target.getOwnership().moves()).hasSize(1);
+
+    cluster.isolateGroups();
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(target.getOwnership().moves()).isEmpty();
+    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
+    assertThat(source.call("GET {t}")).isEqualTo("old");
+    assertThat(source.call("GET {s}")).isEqualTo("kept");
+  }
+
+  @Test
   void delayedCopyDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
     List<MoveRequest> copies = new ArrayList<>();
     SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
@@ -275,24 +293,28 @@ class SlotRecoveryTest {
   void mistakenClaimFailsIfTheSlotsPassThroughItsGroupDuringTheSurvey() {
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     List<SteppedCluster.Message> surveys = new ArrayList<>();
-    Predicate<SteppedCluster.Message> isLastSurvey =
-        message -> {
-          if (message.target().equals(source.id) && !surveys.contains(message)) {
-            surveys.add(message);
-          }
-          return surveys.indexOf(message) == 1;
-        };
-    cluster.isHeld = cluster.isHeld.or(isLastSurvey);
+    IntFunction<Predicate<SteppedCluster.Message>> createRoundFilter =
+        roundIndex ->
+            message -> {
+              if (message.target().equals(source.id) && !surveys.contains(message)) {
+                surveys.add(message);
+              }
+              return surveys.indexOf(message) == roundIndex;
+            };
+    cluster.isHeld = cluster.isHeld.or(createRoundFilter.apply(1));
     List<RequestResult> results = new ArrayList<>();
     target.mover.claimSlots(SLOTS, List.of(), results::add);
     cluster.runFor(Duration.ofMillis(10));
-    cluster.isHeld = isLastSurvey;
+    cluster.isHeld = createRoundFilter.apply(1);
     cluster.finishMoves();
+    // The third group answers the last round before it receives the slots.
+    cluster.isHeld = createRoundFilter.apply(2);
+    cluster.runFor(Duration.ofMillis(10));
     target.moveSlots(SLOTS, third);
 
     cluster.isHeld = _ -> false;
     cluster.runUntil(() -> !results.isEmpty());
-    assertRefused(results.getFirst(), "group 2 owns or claims slots");
+    assertRefused(results.getFirst(), "owns or is moving some of slots");
   }
 
   @Test
