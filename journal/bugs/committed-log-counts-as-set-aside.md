@@ -6,6 +6,8 @@
 
 **Cause.** The estimate counted all unapplied entries, but only uncommitted ones are ever set aside.
 
-**Open.** No fix has been tried yet.
+**Fix.** The core passes its commit index to the volume before each fetch. After a restart it knows only the flushed entries as committed, so the estimate includes the others, which a recovery can really set aside.
 
-**Test.** `SpaceShortageTest.committedEntriesNeedNoSpaceToBeSetAside`, expected to fail.
+**Cost.** None.
+
+**Test.** `SpaceShortageTest.committedEntriesNeedNoSpaceToBeSetAside`.

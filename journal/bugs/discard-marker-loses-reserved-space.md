@@ -6,6 +6,8 @@
 
 **Cause.** The reserved file was deleted just before the marker was written, in order to shorten it.
 
-**Open.** No fix has been tried yet.
+**Fix.** The reserved file is overwritten and then truncated. A copy-on-write file system can still need free space for that.
 
-**Test.** `SpaceShortageTest.storeIsDiscardedWithoutAllocatingSpace`, expected to fail.
+**Cost.** None. The file's format is unchanged.
+
+**Test.** `SpaceShortageTest.storeIsDiscardedWithoutAllocatingSpace`.

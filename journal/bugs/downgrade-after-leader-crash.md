@@ -6,6 +6,8 @@
 
 **Cause.** A leader applied committed entries before its own sync in every format. 0.1.0 cannot open a store that is ahead of its log.
 
-**Open.** No fix has been tried yet.
+**Fix.** A leader applies unsynced entries only once the identity of its volume has format 3, which 0.1.0 refuses anyway. The scenario `FLUSH_STORE_AHEAD_OF_LOG` now raises the format first.
 
-**Test.** `SlowStoreTest.storeNeverPrecedesTheLogInAFormatOfTheFirstRelease`, expected to fail.
+**Cost.** Until an upgrade from 0.1.0 is finalized, requests wait for the leader's own sync.
+
+**Test.** `SlowStoreTest.storeNeverPrecedesTheLogInAFormatOfTheFirstRelease`.

@@ -6,6 +6,8 @@
 
 **Cause.** The core could not tell an apply that waits for space from one that waits for a compaction, which gets five storage timeouts.
 
-**Open.** No fix has been tried yet.
+**Fix.** The storage port reports an apply that waits for space, and that apply gets one storage timeout, like a write to the log.
 
-**Test.** `SlowStoreTest.leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout`, expected to fail.
+**Cost.** The group still waits for that timeout, 2 s by default.
+
+**Test.** `SlowStoreTest.leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout`.

@@ -6,6 +6,8 @@
 
 **Cause.** Nothing limited how far the log preceded the store, and the log writer retried more often than RocksDB.
 
-**Open.** No fix has been tried yet.
+**Fix.** While an apply is pending, an append waits if that apply lacks space, or if the unflushed log is larger than the free space. Only committed entries are applied, so no append waits for its own commit.
 
-**Test.** `SpaceShortageTest.appendsWaitWhileTheUnappliedLogExceedsTheFreeSpace`, expected to fail.
+**Cost.** A member whose store is out of space stops acknowledging at once, although its log may have room. On a nearly full disk, appends alternate with applies.
+
+**Test.** `SpaceShortageTest.appendsWaitWhileTheUnappliedLogExceedsTheFreeSpace`.

@@ -6,6 +6,8 @@
 
 **Cause.** A long read could not be cancelled, and closing the store waits for every reader.
 
-**Open.** No fix has been tried yet.
+**Fix.** A long read checks at every row whether the store is closing or its connection has closed, and is then rejected. That also releases a snapshot installation and a discard. The scans that count the records of a moved slot are not cancelled.
 
-**Test.** `SchedulingTest.longReadEndsWhenTheStoreCloses`, expected to fail.
+**Cost.** Two volatile reads per row of a long read.
+
+**Test.** `SchedulingTest.longReadEndsWhenTheStoreCloses`.

@@ -33,6 +33,11 @@ final class CopyCountingStore implements RowStore {
   }
 
   @Override
+  public boolean isClosing() {
+    return store.isClosing();
+  }
+
+  @Override
   public void retainCache() {
     store.retainCache();
   }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchedulingTest {
   private final SteppedReplica replica = new SteppedReplica();
@@ -135,7 +134,6 @@ class SchedulingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A long read cannot be cancelled", withExceptions = AssertionError.class)
   void longReadEndsWhenTheStoreCloses() {
     replica.start(createCommands(10_000, index -> "SET {t}" + index + " v"));
     replica.missRate = 1;

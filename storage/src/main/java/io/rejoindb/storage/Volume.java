@@ -62,6 +62,7 @@ public final class Volume implements ImageProvider, Closeable {
   private volatile OpenData data;
   private volatile @Nullable LogSummary stagedSummary;
   private volatile GroupFormat stagedFormat = GroupFormat.INITIAL;
+  private volatile LogIndex commitIndex = LogIndex.ZERO;
   private boolean closed;
 
   private Volume(
@@ -168,11 +169,37 @@ public final class Volume implements ImageProvider, Closeable {
 
   /**
    * Applies committed entries. Only those of a term that this process leads may precede their
-   * append.
+   * append, and only if {@link #canApplyBeforeSync}.
    */
   public void applyEntries(List<LogEntry> entries) throws IOException {
     root.raiseFormat(stores.readFormat(entries));
     data.store().apply(entries);
+  }
+
+  /** Release 0.1.0 takes a store that is ahead of its log for corrupt. Does not block. */
+  public boolean canApplyBeforeSync() {
+    return !root.allowsFirstRelease();
+  }
+
+  /**
+   * Returns whether the store is more than a segment behind, and the free space may be too small to
+   * flush the entries that the log already holds.
+   */
+  public boolean isStoreShortOfSpace() throws IOException {
+    OpenData current = data;
+    LogIndex appliedIndex = current.store().getAppliedState().position().index();
+    if (current.log().getSizeBytesFrom(appliedIndex.next()) <= options.log().maxSegmentBytes()) {
+      return false;
+    }
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      return data.log().getSizeBytesFrom(data.store().getFlushedIndex().next())
+          > disk.getAvailableBytes();
+    }
+  }
+
+  /** Tells imports that no entry up to {@code index} will be set aside. Does not block. */
+  public void markCommitted(LogIndex index) {
+    commitIndex = index;
   }
 
   /** Asks compaction to keep the entries from {@code firstIndex} on; null lifts the request. */
@@ -388,7 +415,7 @@ public final class Volume implements ImageProvider, Closeable {
   }
 
   /**
-   * Returns the space to set the unapplied entries aside. None conflict with an image of their
+   * Returns the space to set the uncommitted entries aside. None conflict with an image of their
    * term.
    */
   private long estimateSetAsideBytes(ImageManifest image) throws IOException {
@@ -400,8 +427,10 @@ public final class Volume implements ImageProvider, Closeable {
           .term()
           .equals(image.log().getLastPosition().term())) {
         LogIndex appliedIndex = data.store().getAppliedState().position().index();
+        LogIndex committedIndex =
+            appliedIndex.max(commitIndex.min(data.log().getRange().lastIndex()));
         data.log()
-            .scanEntries(appliedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
+            .scanEntries(committedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
       }
       return byteCount.sum();
     }

@@ -98,7 +98,8 @@ public final class HealthMonitor {
     return measured == null ? 0 : measured.estimateLeaderLatency();
   }
 
-  public void tick() {
+  /** A long {@code applyBacklogAge} counts as sync time: a new leader would wait for it. */
+  public void tick(long applyBacklogAge) {
     if (!schedule.isProbeDue()) {
       return;
     }
@@ -111,9 +112,10 @@ public final class HealthMonitor {
         slowMembers.addSample(peer, estimateLeaderLatency(peer), computeBaseline(peer));
       }
     }
+    boolean hasBacklog = applyBacklogAge >= timers.getTiming().storageTimeout() / 2;
     Latencies own =
         new Latencies(
-            sync.getMedian(),
+            Math.max(sync.getMedian(), hasBacklog ? applyBacklogAge : 0),
             prober.getRoundTrip(),
             prober.getRetransmission(),
             scheduling.getMedian(),

@@ -4,6 +4,7 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
@@ -31,6 +32,11 @@ public final class LogApplier {
   private long lastProgressTime;
   private boolean reading;
   private long installCount;
+
+  // A round ends once everything that was applicable at its start has been applied.
+  private LogIndex roundEndIndex = LogIndex.ZERO;
+  private long roundStartTime = Timers.NEVER;
+  private long lastRoundDuration;
 
   public LogApplier(
       ReplicaState state,
@@ -64,6 +70,29 @@ public final class LogApplier {
    */
   public long getBusySinceTime() {
     return pendingBatchCount == 0 ? Timers.NEVER : lastProgressTime;
+  }
+
+  /**
+   * Returns for about how long entries wait to be applied. It is called in every tick. A leader's
+   * own entries do not count, since their load would delay a successor too.
+   */
+  public long measureBacklogAge() {
+    LogIndex lastIndex = getLastApplicableIndex();
+    if (appliedIndex.isAtLeast(lastIndex) || hasAppliedOwnEntry()) {
+      roundStartTime = Timers.NEVER;
+      return 0;
+    }
+    long now = timers.now();
+    if (roundStartTime == Timers.NEVER || appliedIndex.isAtLeast(roundEndIndex)) {
+      lastRoundDuration = roundStartTime == Timers.NEVER ? 0 : now - roundStartTime;
+      roundStartTime = now;
+      roundEndIndex = lastIndex;
+    }
+    return Math.max(lastRoundDuration, now - roundStartTime);
+  }
+
+  private boolean hasAppliedOwnEntry() {
+    return state.isLeader() && log.contains(new LogPosition(state.getTerm(), appliedIndex));
   }
 
   /** Continues after {@code index}, which an image that is being installed has applied. */
@@ -100,7 +129,7 @@ public final class LogApplier {
       return submittedIndex;
     }
     // Only a leader has no truncation pending, and so a volume whose log is a prefix of its own.
-    boolean mayPrecedeSync = state.isLeader() && !log.isCacheFull();
+    boolean mayPrecedeSync = state.isLeader() && !log.isCacheFull() && storage.canApplyBeforeSync();
     return mayPrecedeSync ? log.getCommitIndex() : log.getCommitIndex().min(log.getDurableIndex());
   }
 

@@ -218,7 +218,7 @@ public final class DataMember implements MemberBehavior {
 
     imageFetcher.tick();
     peerLogs.tick();
-    health.tick();
+    health.tick(applier.measureBacklogAge());
     leaderHealth.tick();
     if (leaderHealth.findHandoverReason() != null) {
       campaign.requestHandover();
@@ -308,7 +308,7 @@ public final class DataMember implements MemberBehavior {
   }
 
   boolean isApplyStalled() {
-    return timers.isDue(
-        applier.getBusySinceTime() + APPLY_TIMEOUT_FACTOR * timers.getTiming().storageTimeout());
+    int factor = shared.ports().storage().isApplyWaitingForSpace() ? 1 : APPLY_TIMEOUT_FACTOR;
+    return timers.isDue(applier.getBusySinceTime() + factor * timers.getTiming().storageTimeout());
   }
 }

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * What a data member has recently measured, in nanoseconds.
  *
- * @param syncNanos from the submission of a write to its completion
+ * @param syncNanos from the submission of a write to its completion, or the age of a long apply
+ *     backlog
  * @param roundTripNanos to the median peer
  * @param retransmissionNanos the mean delay that the packet loss to the median peer adds to a
  *     request

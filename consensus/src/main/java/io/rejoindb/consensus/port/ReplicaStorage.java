@@ -47,6 +47,19 @@ public interface ReplicaStorage {
    */
   void applyEntries(List<LogEntry> entries, Runnable onApplied);
 
+  /** Returns whether the volume's format lets a leader apply entries that await their sync. */
+  default boolean canApplyBeforeSync() {
+    return false;
+  }
+
+  /** Returns whether the last attempt of a pending apply found the disk full. */
+  default boolean isApplyWaitingForSpace() {
+    return false;
+  }
+
+  /** Tells the next fetch that no entry up to {@code commitIndex} will be set aside. */
+  default void markCommitted(LogIndex commitIndex) {}
+
   /**
    * Asks that compaction keep the entries from {@code firstIndex} on, up to the storage's own size
    * bound, because a peer is catching up; null lifts the request. The storage compacts by itself

@@ -113,6 +113,7 @@ public final class ImageFetcher {
     events.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());
+    storage.markCommitted(log.getCommitIndex());
     storage.fetchImage(
         peer,
         includeLog,

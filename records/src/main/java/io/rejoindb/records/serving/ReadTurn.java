@@ -14,7 +14,7 @@ record ReadTurn(int executedCount, NextStep nextStep) {
     LONG_WORKER,
     /** A log entry that advances the logged clock. */
     CLOCK_ENTRY,
-    /** The store has closed or failed. */
+    /** The store has closed or failed, or the connection has closed. */
     REJECTION;
 
     /** A shadow session cannot advance the logged clock, and does no long work. */

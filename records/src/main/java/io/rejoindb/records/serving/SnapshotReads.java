@@ -94,18 +94,20 @@ final class SnapshotReads {
 
   /** Returns the work that it took. */
   private long executeRequest(int index, RowReader snapshot) {
+    Request request = requests.get(index);
+    boolean isLong = pool == Workers.Pool.LONG_READS;
     MeteredRows rows =
-        new MeteredRows(snapshot)
-            .limitWork(
-                pool == Workers.Pool.LONG_READS ? MeteredRows.NO_LIMIT : MAX_SHORT_WORK_BYTES);
+        isLong
+            ? new MeteredRows(snapshot, _ -> context.store().isClosing() || request.isAbandoned())
+            : new MeteredRows(snapshot).limitWork(MAX_SHORT_WORK_BYTES);
     try {
-      requests.get(index).execute(new KeyspaceReader(rows, time, context.ownershipCache()));
-      if (requests.get(index).isDeferred()) {
+      request.execute(new KeyspaceReader(rows, time, context.ownershipCache()));
+      if (request.isDeferred()) {
         // It will see a later state, so the replies after it must not be kept.
         stopAt(index + 1, ReadTurn.NextStep.LOOP);
       }
     } catch (WorkLimitException _) {
-      stopAt(index, ReadTurn.NextStep.LONG_WORKER);
+      stopAt(index, isLong ? ReadTurn.NextStep.REJECTION : ReadTurn.NextStep.LONG_WORKER);
     } catch (UnloggedExpiryException _) {
       stopAt(index, ReadTurn.NextStep.CLOCK_ENTRY);
     } catch (RuntimeException | Error failure) {

@@ -117,6 +117,11 @@ public final class MemoryRowStore implements RowStore {
     isClosed = true;
   }
 
+  @Override
+  public boolean isClosing() {
+    return isClosed;
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -114,6 +114,7 @@ final class RocksOptions implements AutoCloseable {
         .setMaxFileOpeningThreads(8)
         // Writes files back steadily, so that a flush does not delay the log's fsync.
         .setBytesPerSync(1 << 20)
+        .setDelayedWriteRate(BatchWriter.DELAYED_BYTES_PER_SECOND)
         .setAllowFAllocate(false)
         .setAvoidUnnecessaryBlockingIO(true)
         .setMaxManifestFileSize(16 << 20)

@@ -30,7 +30,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WriteOptions;
+import org.rocksdb.WriteBatch;
 
 /** The applied state, in RocksDB. Its write-ahead log is off: the consensus log takes that role. */
 public final class RocksStateStore implements StateStore, RowStore {
@@ -53,7 +53,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   private final DigestRegistry digests;
   private final WriteRateTuner tuner;
   private final StoreCompactor compactor;
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final BatchWriter writer;
   private final ReadOptions latestOptions = new ReadOptions();
   private final ReadOptions residentOptions = ResidentRows.createOptions();
   private final ReadOptions flushedOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
@@ -79,6 +79,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     this.options = options;
     this.appliedRow = appliedRow;
     source = new RowSource(database, cache, new GapIndex(database));
+    writer = new BatchWriter(database);
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
     tuner = new WriteRateTuner(database, options.getPacer(), options.getMemory());
@@ -129,7 +130,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     byte[] encoded = encodeBatch(entries, nextRow.createChange());
     try {
       compactor.recordWrite(encoded.length);
-      source.writeBatch(writeOptions, encoded, BATCH_HEADER_SIZE);
+      source.writeBatch(writer, encoded, BATCH_HEADER_SIZE);
       publishSequence(database.getLatestSequenceNumber());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
@@ -163,7 +164,10 @@ public final class RocksStateStore implements StateStore, RowStore {
   void initializeFormat(GroupFormat format) throws RocksDBException {
     appliedRow = new AppliedStateRow(format, AppliedState.EMPTY);
     RowChange change = appliedRow.createChange();
-    database.put(writeOptions, change.key().bytes(), change.operand());
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.put(change.key().bytes(), change.operand());
+      writer.writeBatch(batch);
+    }
     publishSequence(database.getLatestSequenceNumber());
   }
 
@@ -289,7 +293,8 @@ public final class RocksStateStore implements StateStore, RowStore {
         : digests.findDigest(markerIndex);
   }
 
-  boolean isClosing() {
+  @Override
+  public boolean isClosing() {
     return isClosing;
   }
 
@@ -376,7 +381,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     digests.releaseUnusedSnapshots(true);
     openSnapshots.forEach(SharedSnapshot::free);
     database.close();
-    writeOptions.close();
+    writer.close();
     latestOptions.close();
     residentOptions.close();
     flushedOptions.close();

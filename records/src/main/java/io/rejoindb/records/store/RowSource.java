@@ -9,7 +9,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /** RocksDB with the two structures that speed up reading it. */
 record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
@@ -60,13 +59,13 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
   }
 
   /** Writes an encoded batch whose changes start at {@code offset}. Only one thread may write. */
-  void writeBatch(WriteOptions options, byte[] encoded, int offset) throws RocksDBException {
+  void writeBatch(BatchWriter writer, byte[] encoded, int offset) throws RocksDBException {
 
     cache.beginWrite(new ChangeReader(encoded, offset), database.getLatestSequenceNumber() + 1);
     try (WriteBatch batch = new WriteBatch(encoded)) {
       synchronized (gaps) {
         gaps.cutGaps(new ChangeReader(encoded, offset));
-        database.write(options, batch);
+        writer.writeBatch(batch);
       }
     } catch (RocksDBException failure) {
       cache.clear();

@@ -24,6 +24,9 @@ public interface RowStore {
    */
   @Nullable RowView tryOpenResidentRows();
 
+  /** Returns whether the store is closed, or waits for its views to close. */
+  boolean isClosing();
+
   /** Returns the present state, or null if the store is closed. Reads may block on the disk. */
   @Nullable RowView tryOpenSnapshot();
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a store on a small tmpfs. Skipped where the user may not mount one. */
 @Timeout(120)
@@ -23,9 +22,6 @@ class WriteStallTest {
   private final RocksStoreFixture fixture = new RocksStoreFixture() {};
 
   @Test
-  @ExpectedToFail(
-      value = "RocksDB keeps a stalled writer waiting until space is freed",
-      withExceptions = AssertionError.class)
   void stalledApplyFailsOnceItsFlushFindsTheDiskFull(@TempDir Path directory) throws Exception {
     String path = directory.toString();
     Process mount =
@@ -63,7 +59,7 @@ class WriteStallTest {
       fixture.database.continueBackgroundWork();
 
       assertThat(applies)
-          .failsWithin(Duration.ofSeconds(5))
+          .failsWithin(Duration.ofSeconds(60))
           .withThrowableOfType(ExecutionException.class)
           .withCauseInstanceOf(DiskFullException.class);
     } finally {

@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -48,6 +49,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   /** While set, applies are skipped: they may be waiting for the space that the discard frees. */
   private volatile boolean storeDiscardPending;
+
+  private volatile boolean applyWaitingForSpace;
 
   /** Confined to {@link #maintainer}. */
   private boolean hasRecentMaintenance;
@@ -143,6 +146,21 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public boolean canApplyBeforeSync() {
+    return volume.canApplyBeforeSync();
+  }
+
+  @Override
+  public boolean isApplyWaitingForSpace() {
+    return applyWaitingForSpace;
+  }
+
+  @Override
+  public void markCommitted(LogIndex commitIndex) {
+    volume.markCommitted(commitIndex);
+  }
+
+  @Override
   public void retainLog(@Nullable LogIndex firstIndex) {
     volume.retainLog(firstIndex);
   }
@@ -232,6 +250,10 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   private void writeEntries(List<LogEntry> entries) throws IOException {
+    // Only a flush lets the log shrink, so the store gets the space first. No apply waits for this.
+    if (applyWaitingForSpace || (pendingApplyCount.get() > 0 && volume.isStoreShortOfSpace())) {
+      throw new DiskFullException("the log, since the store needs the rest");
+    }
     metrics.measureSync(() -> volume.appendEntries(entries));
     // A replica that appends no longer waits for an image.
     supervisor.setImageShortage(null);
@@ -241,8 +263,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   private void applyToStore(List<LogEntry> entries) throws IOException {
-    if (!storeDiscardPending) {
-      volume.applyEntries(entries);
+    try {
+      if (!storeDiscardPending) {
+        volume.applyEntries(entries);
+      }
+      applyWaitingForSpace = false;
+    } catch (DiskFullException full) {
+      applyWaitingForSpace = true;
+      throw full;
     }
   }
 

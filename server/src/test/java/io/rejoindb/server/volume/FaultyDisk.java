@@ -86,6 +86,11 @@ final class FaultyDisk implements Disk {
       }
 
       @Override
+      public void truncate(long length) throws IOException {
+        file.truncate(length);
+      }
+
+      @Override
       public void sync() throws IOException {
         syncGate.join();
         if (failingSyncs) {

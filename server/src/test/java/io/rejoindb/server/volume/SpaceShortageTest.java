@@ -37,9 +37,6 @@ class SpaceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing limits how far the log precedes the store",
-      withExceptions = AssertionError.class)
   void appendsWaitWhileTheUnappliedLogExceedsTheFreeSpace() throws Exception {
     CompletableFuture<Void> applyGate = new CompletableFuture<>();
     CompletableFuture<Void> appended = new CompletableFuture<>();
@@ -57,9 +54,6 @@ class SpaceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The estimate counts every unapplied entry",
-      withExceptions = AssertionError.class)
   void committedEntriesNeedNoSpaceToBeSetAside() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
       List<LogEntry> entries = createEntries(2, 1, 1);
@@ -68,7 +62,7 @@ class SpaceShortageTest {
       replica.disk.availableBytes = () -> 0;
       long committedBytes = committed.stream().mapToLong(LogEntry::estimateByteCount).sum();
 
-      // MARK
+      storage.markCommitted(committed.getLast().index());
       FetchResult.NoSpace shortage =
           (FetchResult.NoSpace)
               replica.<FetchResult>await(result -> storage.fetchImage(source.peer, false, result));
@@ -95,9 +89,6 @@ class SpaceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reserved file is deleted before the marker is written",
-      withExceptions = AssertionError.class)
   void storeIsDiscardedWithoutAllocatingSpace() {
     replica.disk.full = true;
 

@@ -37,6 +37,14 @@ final class FileInode implements Inode {
     length = Math.max(length, end);
   }
 
+  /** Also makes the earlier writes durable, as a file system may at any time. */
+  void truncate(int newLength) {
+    prepareForWriting(length);
+    Arrays.fill(bytes, newLength, length, (byte) 0);
+    length = newLength;
+    sync();
+  }
+
   void sync() {
     unsyncedWrites.clear();
     syncedLength = length;

@@ -207,6 +207,13 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void truncate(long length) throws IOException {
+      checkOpen();
+      beginModification();
+      inode.truncate(Math.toIntExact(length));
+    }
+
+    @Override
     public void sync() throws IOException {
       checkOpen();
       countOperation();

@@ -148,6 +148,11 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     return leader;
   }
 
+  /** Makes the later direct writes of this session raise the group to {@code format}. */
+  public void proposeFormat(GroupFormat format) {
+    proposedFormat = format;
+  }
+
   public ReplicaStatus getStatus() {
     return requireNonNull(replica).getStatus();
   }

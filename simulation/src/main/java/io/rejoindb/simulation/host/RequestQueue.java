@@ -11,6 +11,7 @@ final class RequestQueue {
   private final LongSupplier extraLatency;
   private final Queue<DiskAction> requests = new ArrayDeque<>();
   private boolean scheduled;
+  private boolean repeating;
 
   RequestQueue(Cluster cluster, CoreHost core, LongSupplier extraLatency) {
     this.extraLatency = extraLatency;
@@ -20,6 +21,11 @@ final class RequestQueue {
 
   boolean isEmpty() {
     return requests.isEmpty();
+  }
+
+  /** Returns whether the last attempt of the first request has failed. */
+  boolean isRepeating() {
+    return repeating;
   }
 
   void submit(DiskAction request) {
@@ -34,6 +40,7 @@ final class RequestQueue {
       return false;
     }
     boolean completed = core.getProcess().runOnDisk(request);
+    repeating = !completed;
     if (completed) {
       requests.remove();
     }

@@ -203,6 +203,21 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   @Override
+  public boolean canApplyBeforeSync() {
+    return getVolume().canApplyBeforeSync();
+  }
+
+  @Override
+  public boolean isApplyWaitingForSpace() {
+    return applies.isRepeating();
+  }
+
+  @Override
+  public void markCommitted(LogIndex commitIndex) {
+    getVolume().markCommitted(commitIndex);
+  }
+
+  @Override
   public void retainLog(@Nullable LogIndex firstIndex) {
     if (access instanceof VolumeAccess.Data data) {
       data.volume().retainLog(firstIndex);

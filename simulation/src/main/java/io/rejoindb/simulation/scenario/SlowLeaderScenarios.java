@@ -5,6 +5,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.Cluster;
@@ -27,6 +28,9 @@ final class SlowLeaderScenarios {
   static void flushStoreAheadOfLog(Script script) {
     ReplicaProcess process = script.listProcesses("A").getFirst();
     CoreHost leader = requireNonNull(process.getCore());
+    leader.proposeFormat(GroupFormat.LATEST);
+    script.requireWrite();
+    script.settle();
     process.setSyncDelay(SECOND);
     for (int i = 0; i < 3; i++) {
       script.requireWrite();

@@ -14,7 +14,6 @@ import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One member's store and log progress at different speeds. */
 class SlowStoreTest {
@@ -33,9 +32,6 @@ class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The standby is chosen by its log alone",
-      withExceptions = AssertionError.class)
   void handoverSkipsAStandbyWithAnApplyBacklog() {
     createBacklogAtStandby();
 
@@ -45,9 +41,6 @@ class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The standby is chosen by its log alone",
-      withExceptions = AssertionError.class)
   void standbyThatIsElectedWithAnApplyBacklogHandsOver() {
     createBacklogAtStandby();
 
@@ -57,9 +50,6 @@ class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The core does not learn that the store waits for space",
-      withExceptions = AssertionError.class)
   void leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout() {
     script.requireWrite();
     script.settle();
@@ -75,9 +65,6 @@ class SlowStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader applies unsynced entries in every format",
-      withExceptions = AssertionError.class)
   void storeNeverPrecedesTheLogInAFormatOfTheFirstRelease() {
     leader.getProcess().setSyncDelay(SECOND);
     script.requireWrite();

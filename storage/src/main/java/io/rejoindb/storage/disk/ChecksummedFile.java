@@ -26,9 +26,12 @@ public record ChecksummedFile(Disk disk, String directory, String name, int form
     ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + body.length);
     contents.putInt(Checksums.compute(ByteBuffer.wrap(body))).put(body).flip();
     String temporaryPath = getTemporaryPath();
-    disk.delete(temporaryPath);
+    // An existing file is overwritten, since another writer could take the space that it frees.
     try (DiskFile file = disk.open(temporaryPath, Disk.OpenMode.WRITE)) {
       file.write(contents, 0);
+      if (file.size() > contents.limit()) {
+        file.truncate(contents.limit());
+      }
       file.sync();
     }
     disk.rename(temporaryPath, getPath());

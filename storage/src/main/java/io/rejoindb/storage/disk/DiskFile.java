@@ -26,6 +26,9 @@ public interface DiskFile extends Closeable {
    */
   void write(ByteBuffer source, long offset) throws IOException;
 
+  /** Shortens the file to {@code length} bytes. */
+  void truncate(long length) throws IOException;
+
   /**
    * Makes the contents and length durable (fdatasync). A failure is fatal, and never a {@link
    * DiskFullException}: the kernel may have dropped the dirty pages.

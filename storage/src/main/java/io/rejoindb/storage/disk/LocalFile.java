@@ -99,6 +99,11 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public void truncate(long length) throws IOException {
+    callOnDescriptor(SystemCall.FTRUNCATE, length, 0, 0);
+  }
+
+  @Override
   public void sync() throws IOException {
     try {
       callOnDescriptor(SystemCall.FDATASYNC, 0, 0, 0);

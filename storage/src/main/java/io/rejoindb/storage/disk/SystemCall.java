@@ -30,6 +30,7 @@ enum SystemCall {
   PREAD64,
   PWRITE64,
   LSEEK,
+  FTRUNCATE,
   FDATASYNC,
   FLOCK,
   MKDIR,

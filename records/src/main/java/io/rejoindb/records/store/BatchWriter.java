@@ -1,0 +1,61 @@
+package io.rejoindb.records.store;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Writes batches, and waits for the end of a write stop outside RocksDB. Inside, a writer would not
+ * learn that the awaited flush has found the disk full, and would block until space is freed.
+ */
+final class BatchWriter implements AutoCloseable {
+  /**
+   * RocksDB's initial rate for slowed writes. It counts each batch for both attempts, which leaves
+   * 16 MiB per second.
+   */
+  static final long DELAYED_BYTES_PER_SECOND = 32 << 20;
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
+
+  private final RocksDB database;
+  private final WriteOptions blockingOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteOptions immediateOptions =
+      new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+
+  BatchWriter(RocksDB database) {
+    this.database = database;
+  }
+
+  void writeBatch(WriteBatch batch) throws RocksDBException {
+    while (!tryWriteBatch(batch)) {
+      if (database.getLongProperty("rocksdb.is-write-stopped") == 0) {
+        // Writes are only slowed, and the failed attempt has already replaced a full memtable.
+        database.write(blockingOptions, batch);
+        return;
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  private boolean tryWriteBatch(WriteBatch batch) throws RocksDBException {
+    try {
+      database.write(immediateOptions, batch);
+      return true;
+    } catch (RocksDBException failure) {
+      if (RocksFailures.hasCode(failure, Status.Code.Incomplete)) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    blockingOptions.close();
+    immediateOptions.close();
+  }
+}
