@@ -142,6 +142,7 @@ class SchedulingTest {
     replica.countingStore.onSnapshotOpened = replica.store::close;
 
     replica.releaseAll();
+    replica.advanceTime(Duration.ofSeconds(3)); // The rejected read waits for another leader.
 
     assertThat(scan.getReplies()).hasSize(1).doesNotContain("[{t}9999]");
   }
