@@ -92,7 +92,7 @@ public final class LogApplier {
   }
 
   private boolean hasAppliedOwnEntry() {
-    return state.isLeader() && log.contains(new LogPosition(state.getTerm(), appliedIndex));
+    return log.contains(new LogPosition(state.getTerm(), appliedIndex)) && state.isLeader();
   }
 
   /** Continues after {@code index}, which an image that is being installed has applied. */
