@@ -10,4 +10,4 @@
 
 **Cost.** Jedis leaves a paused leader after 12.5 s instead of 3.1 s, and redis-py after 6.1 s instead of 4.0 s (medians of 8; the later run was on a busier machine). Jedis's longer retry duration also lengthens its backoff after a kill.
 
-**Test.** None: it would race the server's timers against the library's on a loaded machine. `ClientRecoveryTest` runs with the new settings.
+**Test.** `ReconnectionTest.writeThatIsResentAfterAnUnreadReplyIsAppliedOnce`, expected to fail, shows [what remains](resent-requests-on-a-new-connection.md). The timeouts have none: it would race the server's timers against the library's on a loaded machine. `ClientRecoveryTest` runs with the new settings.

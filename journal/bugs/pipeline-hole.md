@@ -27,4 +27,4 @@ at that time and a load average above 100, through 12 leader transfers, 6 moves 
 
 Pipelines of these libraries and latency were not measured. Jedis's pipelines do not retry after a closed connection.
 
-**Test.** `PipelineRefusalTest`, and the mutant `WRITE_PASSES_AN_UNREAD_REFUSAL`.
+**Test.** `PipelineRefusalTest`, and the mutant `WRITE_PASSES_AN_UNREAD_REFUSAL`. `ReconnectionTest.resentWriteDoesNotPassARefusedOne`, expected to fail, shows what remains.

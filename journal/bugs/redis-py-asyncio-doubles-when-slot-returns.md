@@ -8,4 +8,5 @@
 
 **Why the fix stays.** Without it, any library's pipeline can get a hole. Sparing connections that never had two requests in flight would not be safe: a pipeline with a pause looks the same.
 
-**Test.** None in the project.
+**Tests,** both expected to fail. `PipelineRefusalTest.connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns` shows the close, and
+`ReconnectionTest.writeThatIsResentAfterAnUnreadReplyIsAppliedOnce` the repeat. The first contradicts `redirectionCoversASlotThatArrivesMuchLater`, unless the server learns that the redirection was read. No test runs the asyncio client.

@@ -8,4 +8,4 @@
 
 **Cost.** None was seen; `ClientRecoveryTest` runs the blocking client with the setting.
 
-**Test.** None for the asyncio client.
+**Test.** `ReconnectionTest.writeThatIsResentAfterAnUnreadReplyIsAppliedOnce`, expected to fail, shows [what remains](resent-requests-on-a-new-connection.md). No test runs the asyncio client.

@@ -13,4 +13,4 @@ The manual names the unsafe call and gives a safe one.
 
 **Cost.** One error for each watching connection in a leader change or slot move.
 
-**Test.** `TransactionTest.firstReadOfAWatchedSlotGetsAnErrorInsteadOfARedirection`.
+**Test.** `TransactionTest.firstReadOfAWatchedSlotGetsAnErrorInsteadOfARedirection`. `ReconnectionTest.transactionThatLostItsWatchDoesNotOverwriteALaterWrite`, expected to fail, shows [what remains](resent-requests-on-a-new-connection.md).

@@ -16,14 +16,18 @@ import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.memory.Reservation;
+import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.RecordMirror;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes records between two pages of a consumer's copy. */
 class FeedCopyTest {
@@ -91,6 +95,35 @@ class FeedCopyTest {
     readBatch(0);
 
     assertThat(mirror.getRecords()).isEmpty();
+  }
+
+  @Test
+  void copyFinishesWhileWritersAreSlowerThanTheConsumer() {
+    assertThat(copyBesideWriter(5)).contains(ChangeBatch.State.CURRENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A page is read only when the cursor is at the commit index",
+      withExceptions = AssertionError.class)
+  void copyFinishesWhileWritersAreFasterThanTheConsumer() {
+    assertThat(copyBesideWriter(30)).anyMatch(state -> state != ChangeBatch.State.COPYING);
+  }
+
+  /** Overwrites the only record before each of 10 batches of a copy, and returns their states. */
+  private static List<ChangeBatch.State> copyBesideWriter(int writesPerBatch) {
+    SteppedCluster cluster = new SteppedCluster(1, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+    SteppedCluster.Group source = cluster.groups.getFirst();
+    String write = "SET key " + "x".repeat(100_000);
+    source.call(write);
+    ChangeBatch batch = cluster.readBatch(source, "NOW COPY 0");
+    List<ChangeBatch.State> states = new ArrayList<>();
+    while (states.size() < 10) {
+      Collections.nCopies(writesPerBatch, write).forEach(source::call);
+      batch = cluster.readBatch(source, batch.cursor());
+      states.add(batch.state());
+    }
+    return states;
   }
 
   private void startAtLogEnd() {

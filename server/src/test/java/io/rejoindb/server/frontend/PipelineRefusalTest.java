@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No write of a pipeline is applied behind one that was refused. */
 class PipelineRefusalTest extends FrontendTestBase {
@@ -141,6 +142,23 @@ class PipelineRefusalTest extends FrontendTestBase {
 
     assertThat(client.call("SET a 2")).startsWith("-MOVED");
     assertThat(reconnectAfterClose().callAll("GET a", "SET a 1")).containsExactly("nil", "OK");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The server cannot tell that the client has read the redirection",
+      withExceptions = IOException.class)
+  void connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns() throws IOException {
+    startLeader();
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+
+    acquireAllSlots();
+
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(200))
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(client.call("SET a 2")).isEqualTo("OK"));
   }
 
   @Test

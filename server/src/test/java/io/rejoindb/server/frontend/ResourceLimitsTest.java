@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResourceLimitsTest extends FrontendTestBase {
   private static final Duration MINUTE = Duration.ofMinutes(1);
@@ -91,6 +93,21 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     assertThat(client.callAll(LARGE_SET, "INCR c")).containsExactly("OK", "1");
     assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A partial request keeps its memory until the stall timeout",
+      withExceptions = AssertionError.class)
+  void servesALargeRequestWhileAPartialRequestExceedsTheBudget() throws IOException {
+    startLeaderWithBudget(1 << 20);
+    server.connect().sendRaw(INCOMPLETE_SET);
+    await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);
+    FutureTask<String> reply = new FutureTask<>(() -> client.call("SET c " + "x".repeat(4 << 20)));
+
+    Thread.startVirtualThread(reply);
+
+    assertThat(reply).succeedsWithin(Duration.ofSeconds(2)).isEqualTo("OK");
   }
 
   @Test

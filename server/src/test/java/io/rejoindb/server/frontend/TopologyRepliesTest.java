@@ -2,22 +2,27 @@ package io.rejoindb.server.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.GroupView;
 import io.rejoindb.server.gossip.Topology;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopologyRepliesTest {
   private static final Address ADDRESS = new Address("host", 7000);
@@ -73,6 +78,26 @@ class TopologyRepliesTest {
         .hasSize(2_000)
         .doesNotHaveDuplicates()
         .allMatch(id -> id.matches("[0-9a-f]{40}"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A former leader is omitted from 2 to 60 s after the change, whether or not it runs",
+      withExceptions = AssertionError.class)
+  void listsAFormerLeaderThatStillRuns() {
+    Topology topology = createTopology("orders", 2);
+    GroupId group = new GroupId(1);
+    var former = new MemberAddress(new MemberName("orders-1-0"), new Address("former", 7000));
+    var current = new MemberAddress(new MemberName("orders-1-1"), new Address("current", 7000));
+    List<MemberAddress> members = List.of(former, current);
+    topology.mergeView(new GroupView(group, 1, 1, new Term(1), former, members));
+    topology.mergeView(new GroupView(group, 2, 2, new Term(2), current, members));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> topology.findTimeSinceLeading(former.name()).orElseThrow().toMillis() > 2_100);
+
+    assertThat(getText(new TopologyReplies(topology).getNodes()))
+        .contains("current:7000", "former:7000");
   }
 
   private static Topology createTopology(String clusterName, int groupCount) {

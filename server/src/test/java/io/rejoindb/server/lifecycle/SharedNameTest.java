@@ -1,6 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.AdminClient;
@@ -15,8 +16,10 @@ import io.rejoindb.server.lifecycle.InProcessCluster.Run;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedNameTest {
   /**
@@ -51,6 +54,29 @@ class SharedNameTest {
       replacement.awaitEvent(ReplicaEvent.Kind.PROVEN);
       cluster.awaitGroup(GroupStatus::healthy);
       assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+    } finally {
+      cluster.abortAll();
+    }
+  }
+
+  /** Nothing listens at the member's advertised IP address, so it has only outbound connections. */
+  @Test
+  @ExpectedToFail(
+      value = "Nothing checks that an address that was never reachable accepts connections",
+      withExceptions = AssertionError.class)
+  void aMemberThatNobodyCanDialDoesNotBecomeLeader(@TempDir Path directory) throws Exception {
+    var cluster =
+        new InProcessCluster(
+            directory, new ClusterLayout("t", 1, 3, 0), Map.of("leaders.balance", false));
+    try {
+      cluster.initialize();
+      cluster.getRun("t-0-0").stop();
+      Address advertised = cluster.getAddress("t-0-0");
+      Address listening = new Address("127.0.0.2", advertised.port());
+      Run unreachable = cluster.start("t-0-0", cluster.getVolume("t-0-0"), listening, advertised);
+
+      assertThatThrownBy(() -> moveLeader(cluster, unreachable))
+          .isInstanceOf(ConditionTimeoutException.class);
     } finally {
       cluster.abortAll();
     }

@@ -1,6 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.status.GroupStatus;
@@ -11,15 +12,19 @@ import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.StreamSupport;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code verify} on a leader whose files are damaged beneath its caches. */
 class VerifyFilesTest {
@@ -76,6 +81,21 @@ class VerifyFilesTest {
     assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
 
     assertThat(volume.resolve("identity-a")).hasSameBinaryContentAs(volume.resolve("identity-b"));
+  }
+
+  /** A compaction may read a table file at any time, but an open store never reads CURRENT. */
+  @Test
+  @ExpectedToFail(
+      value = "Only verify reads idle files",
+      withExceptions = ConditionTimeoutException.class)
+  void findsDamageWithoutVerify() throws IOException {
+    invertByte(cluster.getVolume(leader).resolve("data-1/store/CURRENT"));
+
+    await()
+        .atMost(Duration.ofSeconds(3))
+        .untilAsserted(() ->
+            assertThat(List.copyOf(cluster.getRun(leader).logLines()))
+                .anyMatch(line -> line.contains("event=" + LifecycleEvent.VOLUME_CORRUPT)));
   }
 
   private StateVerifier.Verdict verifyGroup() {

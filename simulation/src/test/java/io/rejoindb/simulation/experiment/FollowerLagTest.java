@@ -17,6 +17,7 @@ import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of five and a witness, led by A. Sizes and rates are 1/1024 of the defaults. */
 class FollowerLagTest {
@@ -63,17 +64,15 @@ class FollowerLagTest {
 
   @Test
   void promotesLearnerThatIsSlowerThanQuorum() {
-    healthy.script().cutPower("E");
-    runSaturatingLoad(SECOND / 8);
-    healthy.script().restart("E");
-    limitBandwidth("E", 100 << 10);
+    assertLearnerIsPromotedUnderLoad(100 << 10);
+  }
 
-    runSaturatingLoad(30 * SECOND);
-
-    assertThat(leader.getStatus().followers())
-        .hasSize(5)
-        .extracting(FollowerStatus::role)
-        .containsOnly(Role.VOTER);
+  @Test
+  @ExpectedToFail(
+      value = "Commits are not delayed for a follower below the minimum rate",
+      withExceptions = AssertionError.class)
+  void promotesLearnerBelowMinimumRate() {
+    assertLearnerIsPromotedUnderLoad(MIN_BYTES_PER_SECOND * 3 / 4);
   }
 
   @Test
@@ -117,6 +116,20 @@ class FollowerLagTest {
       loop.runFor(SECOND / 6);
     }
     assertThat(getMaxLagEntryCount()).isGreaterThan(MAX_LAG_ENTRY_COUNT);
+  }
+
+  private void assertLearnerIsPromotedUnderLoad(long bytesPerSecond) {
+    healthy.script().cutPower("E");
+    runSaturatingLoad(SECOND / 8);
+    healthy.script().restart("E");
+    limitBandwidth("E", bytesPerSecond);
+
+    runSaturatingLoad(30 * SECOND);
+
+    assertThat(leader.getStatus().followers())
+        .hasSize(5)
+        .extracting(FollowerStatus::role)
+        .containsOnly(Role.VOTER);
   }
 
   private void pauseUnderLoad(String name) {

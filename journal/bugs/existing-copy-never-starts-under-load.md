@@ -1,0 +1,11 @@
+# The copy of existing records stalls while writers are faster than the consumer
+
+**Found by** an independent test of the [fix of `--until-current`](changes-until-current-never-exits-under-load.md).
+
+**How it showed.** With a consumer of 2 MB/s and a writer of up to 5 MB/s, `changes --existing --until-current` copied 395 of 8,000 records and then printed only changes. With the default retention it ends with `CURSOREXPIRED`. No output was wrong.
+
+**Cause.** A page must be consistent with the cursor, so `FeedRead` reads one only when the cursor is at the commit index.
+
+**Open.** No fix has been tried. Use a faster consumer, or copy under a lighter load.
+
+**Test.** `FeedCopyTest.copyFinishesWhileWritersAreFasterThanTheConsumer`, expected to fail.
