@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.RecentEvents;
@@ -20,6 +21,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.RereadValue;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Comparator;
@@ -56,7 +58,7 @@ public final class DashboardServer implements AutoCloseable {
         client.getConfig().isAuthenticationRequired(address.getAddress().isLoopbackAddress());
     BasicAuthenticator authenticator =
         authenticationRequired ? createAuthenticator(client.getConfig()) : null;
-    server = HttpServer.create(address, 0);
+    server = bindServer(address);
     server.setExecutor(executor);
     HttpContext context = server.createContext("/", this::handleExchange);
     context.setAuthenticator(authenticator);
@@ -152,6 +154,17 @@ public final class DashboardServer implements AutoCloseable {
         .sorted(Comparator.comparing(RecentEvents.Event::time).reversed())
         .limit(MAX_EVENT_COUNT)
         .toList();
+  }
+
+  private static HttpServer bindServer(InetSocketAddress address) throws IOException {
+    try {
+      return HttpServer.create(address, 0);
+    } catch (BindException e) {
+      throw new AdminException(
+          "cannot listen on %s:%d: %s. Choose another address with --listen."
+              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
+          e);
+    }
   }
 
   private static Content readResource(String name, String type) throws IOException {

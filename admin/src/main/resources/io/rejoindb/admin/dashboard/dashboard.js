@@ -78,6 +78,7 @@ async function pollServer() {
 function applyLocation() {
   getElement("search").value = getParameters().search ?? "";
   renderView();
+  if (getParameters().group) scrollTo(0, 0);
   refreshEvents().catch(showError);
 }
 

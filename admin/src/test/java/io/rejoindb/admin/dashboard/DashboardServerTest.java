@@ -2,8 +2,10 @@ package io.rejoindb.admin.dashboard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessStatus;
@@ -30,6 +32,7 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DashboardServerTest {
   private static final InetSocketAddress ANY_LOOPBACK_PORT =
@@ -136,6 +139,49 @@ class DashboardServerTest {
 
       cluster.config.writeLayout(initial.withAddedGroups(1).withoutGroup(new GroupId(2)));
       browser.waitForText("body", "2 of 2");
+    }
+  }
+
+  @Test
+  void opensAGroupAtTheTopOfThePage() throws Exception {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 30);
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "")) {
+      browser.setWidth(360);
+      browser.waitForText("body", "30 of 30");
+      browser.evaluateScript("document.body.style.minHeight = '3000px', scrollTo(0, 500)");
+      assertThat(browser.evaluateScript("scrollY")).isEqualTo("500");
+
+      browser.clickElement("#tiles a[href='#group=7']");
+
+      browser.waitForText("h2", "Group 7");
+      assertThat(browser.evaluateScript("scrollY")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void namesTheAddressThatIsInUse() throws Exception {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT)) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort());
+
+      assertThatThrownBy(() -> new DashboardServer(cluster.client, address).close())
+          .isInstanceOf(AdminException.class)
+          .hasMessageContainingAll(":" + server.getPort(), "--listen");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the text of rejoindb status has the command",
+      withExceptions = AssertionError.class)
+  void showsTheCommandThatDeclaresALoss() throws Exception {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.loseQuorum(new GroupId(0), "orders-0-2");
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "#group=0")) {
+      assertThat(browser.waitForText("body", "declare-lost"))
+          .containsPattern("rejoindb declare-lost .*orders-0-2");
     }
   }
 

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberReplacerTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -42,5 +45,39 @@ class MemberReplacerTest {
 
     assertThat(cluster.client.observeGroup(GROUP).getObservation(NEW_NAME).address())
         .isEqualTo(replacement.address);
+  }
+
+  @Test
+  void findsARenamedGroupThroughAProcessWithAnInitialName() throws IOException {
+    assertThat(createRenamedGroup().client.getGroupStatus(GROUP).available()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a process with an initial name tells a command the new names",
+      withExceptions = AssertionError.class)
+  void findsARenamedGroupThroughTheAddressTemplateAlone() throws IOException {
+    FakeCluster cluster = createRenamedGroup();
+
+    cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
+
+    assertThat(cluster.client.getGroupStatus(GROUP).available()).isTrue();
+  }
+
+  /** Gives every seat to a name that only the template resolves. The former members still run. */
+  private FakeCluster createRenamedGroup() throws IOException {
+    FakeCluster cluster =
+        FakeCluster.createHealthy(directory, new ClusterLayout("orders", 1, 3, 0));
+    FakeProcess leader = cluster.getProcess("orders-0-0");
+    for (int index = 0; index < 3; index++) {
+      MemberName newName = new MemberName("orders-0-" + (index + 3));
+      cluster.startUnlistedProcess(newName);
+      leader.membership =
+          leader.membership.replaceSeat(
+              new MemberName("orders-0-" + index), Seat.createAbsent(newName, MemberKind.DATA));
+      cluster.admit(GROUP, newName, Role.VOTER);
+    }
+    cluster.setLeader(GROUP, NEW_NAME);
+    return cluster;
   }
 }
