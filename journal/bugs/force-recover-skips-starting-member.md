@@ -15,6 +15,8 @@ the command fired when its port closed. Remembering the members that had run, an
 
 The reproductions of [abandoned-force-recover-wipes-live-group](abandoned-force-recover-wipes-live-group.md) and [interrupted-force-recover-blocks-intact-volumes](interrupted-force-recover-blocks-intact-volumes.md)
 force a group past an unnamed stopped member, which is now refused. `AbandonedForceRecoverTest` replaces them, and names that member, as `ForceRecoverTest` now does.
+Its second reader was an independent test of the recovery fixes. That ran both reproductions with `--lost-member` added, which passed, and found the replacement weaker in two ways: it had no case with the neighbor down,
+and one key instead of 200. Both were added. Like the reproductions, it interrupts before Prepare; only simulator scenarios reattach a saved forced history.
 
 **Cost.** Every member that is down must be started or named, and so must a stale line of the address file.
 

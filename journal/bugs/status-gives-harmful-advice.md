@@ -10,6 +10,8 @@ effect, including those that had not opened a volume. A member's measured round 
 
 **Fix.** A member that runs without an open volume is a problem of its own, and the advice points to its reason. Speeds are reported only while the group has a leader.
 
+A test of this fix found that `status` still advised `force-recover` while a member that only the address file lists was down. It now awaits the same members as the command.
+
 **Cost.** A slow disk is not listed while its group has no leader.
 
-**Tests.** The two `status` tests of `admin`'s `ForcedRecoveryTest`, and `neitherAdvisesNorForcesWhileIntactVolumesMayBeDown`.
+**Tests.** The two `status` tests of `admin`'s `ForcedRecoveryTest`, `doesNotAdviseItWhileAMemberThatOnlyTheAddressFileListsIsDown` and `neitherAdvisesNorForcesWhileIntactVolumesMayBeDown`.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -36,10 +39,10 @@ class AbandonedForceRecoverTest {
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  @ParameterizedTest(name = "{0} groups of {1}, {2} witnesses")
-  @CsvSource({"1, 5, 1", "2, 3, 0"})
+  @ParameterizedTest(name = "{0} groups of {1}, {2} witnesses, neighbor down: {3}")
+  @CsvSource({"1, 5, 1, false", "2, 3, 0, false", "2, 5, 1, true"})
   void theIntactVolumesServeAndOutlastTheAbandonedOne(
-      int groupCount, int groupSize, int witnessCount) throws Exception {
+      int groupCount, int groupSize, int witnessCount, boolean isNeighborDown) throws Exception {
     var layout = new ClusterLayout("orders", groupCount, groupSize, witnessCount);
     LocalCluster cluster = clusters.start(clusters.create(layout, 0, SETTINGS));
     Volumes volumes = cluster.getVolumes();
@@ -50,9 +53,10 @@ class AbandonedForceRecoverTest {
     Path staleVolume = volumes.copyIdleVolume(source, volumes.getVolume(source));
     cluster.start(source).waitForEvent("PROVEN", LocalCluster.TIMEOUT);
     cluster.waitUntilHealthy();
-    clusters.connect(cluster).execute(Commands.set(KEY, "before"));
+    writeKeys(cluster, "before");
 
-    cluster.kill(processes);
+    List<MemberName> crashed = isNeighborDown ? cluster.getLocalNames() : processes;
+    cluster.kill(crashed);
     Map<MemberName, Path> intactVolumes = new HashMap<>();
     for (MemberName name : members.subList(0, groupSize - 1)) {
       intactVolumes.put(name, volumes.getVolume(name));
@@ -80,10 +84,10 @@ class AbandonedForceRecoverTest {
     for (MemberName name : intactVolumes.keySet()) {
       volumes.attachVolume(name, intactVolumes.get(name));
     }
-    cluster.start(processes);
+    cluster.start(crashed);
     cluster.waitUntilHealthy();
-    assertValue(clusters.connect(cluster), KEY, "before");
-    clusters.connect(cluster).execute(Commands.set(KEY, "after"));
+    assertKeys(cluster, "before");
+    writeKeys(cluster, "after");
 
     cluster.getProcess(source).stop();
     volumes.attachVolume(source, staleVolume);
@@ -91,6 +95,21 @@ class AbandonedForceRecoverTest {
     cluster.waitUntilHealthy();
     assertThat(processes)
         .noneMatch(name -> cluster.getProcess(name).hasLoggedEvent("HISTORY_REPLACED"));
-    assertValue(clusters.connect(cluster), KEY, "after");
+    assertKeys(cluster, "before");
+    assertKeys(cluster, "after");
+  }
+
+  private void writeKeys(LocalCluster cluster, String prefix) throws Exception {
+    RejoinClient client = clusters.connect(cluster);
+    streamKeys(prefix).forEach(key -> client.execute(Commands.set(key, key)));
+  }
+
+  private void assertKeys(LocalCluster cluster, String prefix) throws Exception {
+    RejoinClient client = clusters.connect(cluster);
+    streamKeys(prefix).forEach(key -> assertValue(client, key, key));
+  }
+
+  private static Stream<String> streamKeys(String prefix) {
+    return IntStream.range(0, 100).mapToObj(index -> "{" + KEY + "}" + prefix + index);
   }
 }

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Decides from one round of answers whether a forced recovery may start: no better log can still
@@ -109,20 +108,11 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
                     && seat.isMatchedBy(report.generations()));
   }
 
-  /** Includes names outside the membership, which may be older than a {@code replace-member}. */
   private List<Observation> findUnnamed(Predicate<Observation> condition) {
-    return Stream.concat(
-            view.findDataObservations(_ -> true).stream(), view.observations().stream())
-        .distinct()
-        .filter(observation -> !view.layout().isWitness(observation.name()))
+    return view.streamPossibleLogHolders()
         .filter(observation -> !lostMembers.contains(observation.name()))
-        .filter(observation -> observation.address() != null || hasSeat(observation.name()))
         .filter(condition)
         .toList();
-  }
-
-  private boolean hasSeat(MemberName name) {
-    return view.getSeats().stream().anyMatch(seat -> seat.name().equals(name));
   }
 
   private static String describeState(Observation observation) {

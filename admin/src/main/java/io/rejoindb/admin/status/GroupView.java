@@ -177,9 +177,19 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
 
   /** Returns the data members whose volumes no answer shows, and which may therefore be intact. */
   public List<MemberName> listUnseenMembers() {
-    return findDataObservations(observation -> !showsOwnVolume(observation)).stream()
+    return streamPossibleLogHolders()
+        .filter(observation -> !showsOwnVolume(observation))
         .map(Observation::name)
         .toList();
+  }
+
+  /** Includes names outside the membership, which may be older than a {@code replace-member}. */
+  public Stream<Observation> streamPossibleLogHolders() {
+    return Stream.concat(
+            findDataObservations(_ -> true).stream(),
+            observations.stream().filter(observation -> observation.address() != null))
+        .distinct()
+        .filter(observation -> !layout.isWitness(observation.name()));
   }
 
   /** Returns the observations of the data members that satisfy {@code condition}. */

@@ -61,6 +61,18 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void doesNotAdviseItWhileAMemberThatOnlyTheAddressFileListsIsDown() {
+    wipeMembers(2, 3, 4);
+    FakeProcess added = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
+    cluster.readAddresses().put(added.name, added.address);
+    added.running = false;
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice())
+        .contains("orders-0-5")
+        .doesNotContain("force-recover");
+  }
+
+  @Test
   void advisesAndForcesOnceEveryVolumeIsSeen() {
     wipeMembers(2, 3, 4);
 
