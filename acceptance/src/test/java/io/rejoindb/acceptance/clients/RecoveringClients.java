@@ -42,20 +42,23 @@ final class RecoveringClients {
   private RecoveringClients() {}
 
   static CounterClient connectJedis(List<Address> seeds) {
-    var client =
-        redis.clients.jedis.RedisClusterClient.builder()
-            .nodes(
-                seeds.stream()
-                    .map(seed -> new HostAndPort(seed.host(), seed.port()))
-                    .collect(Collectors.toSet()))
-            .clientConfig(
-                DefaultJedisClientConfig.builder()
-                    .connectionTimeoutMillis(500)
-                    .socketTimeoutMillis(3_000)
-                    .build())
-            .maxTotalRetriesDuration(Duration.ofSeconds(10))
-            .build();
+    var client = createJedisClient(seeds);
     return new CounterClient(client::incr, client);
+  }
+
+  static redis.clients.jedis.RedisClusterClient createJedisClient(List<Address> seeds) {
+    return redis.clients.jedis.RedisClusterClient.builder()
+        .nodes(
+            seeds.stream()
+                .map(seed -> new HostAndPort(seed.host(), seed.port()))
+                .collect(Collectors.toSet()))
+        .clientConfig(
+            DefaultJedisClientConfig.builder()
+                .connectionTimeoutMillis(500)
+                .socketTimeoutMillis(3_000)
+                .build())
+        .maxTotalRetriesDuration(Duration.ofSeconds(10))
+        .build();
   }
 
   static CounterClient connectLettuce(List<Address> seeds) {

@@ -30,6 +30,7 @@ import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactor
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClusterClient;
 import redis.clients.jedis.exceptions.JedisMovedDataException;
+import redis.clients.jedis.util.JedisClusterCRC16;
 
 /** Unmodified Redis clients against real processes. */
 class StockClientsTest {
@@ -57,6 +58,38 @@ class StockClientsTest {
 
       assertThat(client.scanIteration(100, "*").collect(new HashSet<>()))
           .containsExactlyInAnyOrderElementsOf(KEY_OF_EACH_GROUP);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a pipeline uses a pooled connection to the stopped process, and does not retry",
+      withExceptions = IllegalStateException.class)
+  void jedisPipelineGetsAReplyOrARedirectionAfterARestart() throws Exception {
+    LocalCluster cluster = startCluster();
+    String key = KEY_OF_EACH_GROUP.getFirst();
+    try (var client = RecoveringClients.createJedisClient(getAddresses(cluster))) {
+      // While the connection is borrowed, the pool's periodic check cannot evict it.
+      try (var connection = client.getConnectionFromSlot(JedisClusterCRC16.getSlot(key))) {
+        MemberName name =
+            LAYOUT.getAllProcesses().stream()
+                .filter(member ->
+                    cluster.getAddresses().getAddress(member).port()
+                        == connection.getHostAndPort().getPort())
+                .findFirst()
+                .orElseThrow();
+        assertThat(cluster.getProcess(name).stop()).isZero();
+        cluster.start(name);
+        cluster.waitUntilHealthy();
+      }
+
+      try (var pipeline = client.pipelined()) {
+        var response = pipeline.incr(key);
+        pipeline.sync();
+        assertThat(response.get()).isOne();
+      } catch (JedisMovedDataException _) {
+        // The write was not applied, and the application can repeat it.
+      }
     }
   }
 
