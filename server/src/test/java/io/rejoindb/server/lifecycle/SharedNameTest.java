@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.lifecycle.InProcessCluster.Run;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -29,9 +30,7 @@ class SharedNameTest {
   @Test
   void aLeaderHandsOverAndExitsWhenItsHostNameLeadsToItsReplacement(@TempDir Path directory)
       throws Exception {
-    var cluster =
-        new InProcessCluster(
-            directory, new ClusterLayout("t", 1, 3, 0), Map.of("leaders.balance", false));
+    InProcessCluster cluster = createCluster(directory);
     try {
       cluster.initialize();
       cluster.getRun("t-0-0").stop();
@@ -65,9 +64,7 @@ class SharedNameTest {
       value = "Nothing checks that an address that was never reachable accepts connections",
       withExceptions = AssertionError.class)
   void aMemberThatNobodyCanDialDoesNotBecomeLeader(@TempDir Path directory) throws Exception {
-    var cluster =
-        new InProcessCluster(
-            directory, new ClusterLayout("t", 1, 3, 0), Map.of("leaders.balance", false));
+    InProcessCluster cluster = createCluster(directory);
     try {
       cluster.initialize();
       cluster.getRun("t-0-0").stop();
@@ -80,6 +77,11 @@ class SharedNameTest {
     } finally {
       cluster.abortAll();
     }
+  }
+
+  private static InProcessCluster createCluster(Path directory) throws IOException {
+    return new InProcessCluster(
+        directory, new ClusterLayout("t", 1, 3, 0), Map.of("leaders.balance", false));
   }
 
   /** The administration client cannot reach {@code target}, so this asks the others blindly. */
