@@ -7,6 +7,7 @@
   Watermarks and cursors carry a mark, and the leader looks it up. The mark is appended to the history id, which earlier Java clients pass back unchanged, so they get the check too.
   Marks by log index were rejected: the entries of a recovery lie between two sessions, so a loss of a few entries would have passed. Random terms were rejected because each term skips 2^24 versions.
   A test of this fix broke it with a cursor that had passed only a membership entry, whose index the restored group gave to a write. A batch now also checks that the numbers have no gap, up to the store's last mark.
+  It also found that a former leader answered a refresh with the new index and the connection's old mark. A process now keeps the timeline of its last session.
 - **Cost:** group format 5, which needs `finalize-upgrade`, and cursor version 2, which is issued only in that format. Each entry has 24 more bytes, and a session's first entry up to 16 KiB more. Speed was not measured.
-- **Limits:** a mark from more than 1,024 writing sessions ago, or a watermark or cursor from before format 5, gets only the earlier check. An earlier Java client loses its mark until the next refresh if a former leader answers a refresh on a connection that had none.
+- **Limits:** a mark from more than 1,024 writing sessions ago, or a watermark or cursor from before format 5, gets only the earlier check. An earlier Java client loses its mark until the next refresh if a member that has not led answers a refresh on a connection that had none.
 - **Tests:** `TimelineTest`, `FeedRollbackTest`, `WatermarkTest` and `JavaClientTest.watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten`.

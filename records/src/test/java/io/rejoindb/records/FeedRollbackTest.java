@@ -3,15 +3,33 @@ package io.rejoindb.records;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.serving.ServingOptions;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cursor has passed an entry without data, whose index a rollback has given to a write. */
+/** The marks with which cursors and watermarks detect a rollback. */
 class FeedRollbackTest {
+  @Test
+  void formerLeaderKeepsTheMarkOfItsLastWriteForThatHistory() {
+    SteppedReplica replica = new SteppedReplica();
+    replica.call("SET key 1");
+    Timeline expected = replica.service.findTimeline();
+    assertThat(expected.last().isPresent()).isTrue();
+
+    replica.service.stopServing();
+
+    assertThat(replica.service.findLatestTimeline(replica.history.id())).isEqualTo(expected);
+    assertThat(replica.service.findLatestTimeline(new HistoryId(new UUID(1, 1)))).isNull();
+  }
+
+  /** The cursor has passed an entry without data, whose index a rollback has given to a write. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorIsInvalidIfItsPositionCoversAWriteAfterItsMark(boolean hasLaterWrite) {

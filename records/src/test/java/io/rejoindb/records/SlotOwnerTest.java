@@ -132,6 +132,13 @@ class SlotOwnerTest {
   }
 
   @Test
+  void returningLostGroupServesNoFeed() {
+    claimWhileLost(second, first);
+
+    assertThat(TestConnection.format(cluster.callFeed(first, "NOW"))).contains(DISPUTE_ERROR);
+  }
+
+  @Test
   @ExpectedToFail("a lost group that reaches no other group cannot learn of the claim")
   void returningLostGroupServesNoClaimedSlotsBehindAPartition() {
     cluster.isolateGroups(first);

@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.Timeline;
@@ -22,12 +23,16 @@ import org.jspecify.annotations.Nullable;
  * its loops and workers, it is deterministic.
  */
 public final class RequestService {
+  private record SessionTimeline(
+      HistoryId historyId, AtomicReference<@Nullable Timeline> committed) {}
+
   private final ServingOptions options;
   private final ServingPort port;
   private final TaskLoop writerLoop;
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable ActiveSession activeSession;
+  private volatile @Nullable SessionTimeline latestTimeline;
   private BooleanSupplier disputeCheck = () -> false;
   private Consumer<WriterHandle> writerListener = _ -> {};
 
@@ -100,6 +105,11 @@ public final class RequestService {
   public synchronized void stopServing() {
     ActiveSession ended = activeSession;
     if (ended != null) {
+      if (ended.context.committedTimeline().get() != null) {
+        latestTimeline =
+            new SessionTimeline(
+                ended.context.session().history().id(), ended.context.committedTimeline());
+      }
       activeSession = null;
       ended.executor.stop();
       ended.context.applySignal().close();
@@ -124,6 +134,16 @@ public final class RequestService {
   public @Nullable Timeline findTimeline() {
     ActiveSession current = activeSession;
     return current == null ? null : current.context.committedTimeline().get();
+  }
+
+  /** Returns a timeline with every write that this process has acknowledged in that history. */
+  public @Nullable Timeline findLatestTimeline(HistoryId historyId) {
+    Timeline current = findTimeline();
+    if (current != null) {
+      return current;
+    }
+    SessionTimeline ended = latestTimeline;
+    return ended != null && ended.historyId.equals(historyId) ? ended.committed.get() : null;
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

@@ -52,6 +52,7 @@ sealed interface SlotRoute {
     SlotSet disputedSlots = session.executor.getDisputedSlots();
     if (!disputedSlots.isEmpty()
         && (request.getKeySlot() == Request.NO_SLOT
+            || request.findFeedRequest() != null
             || disputedSlots.contains(request.getKeySlot()))) {
       return AWAIT_RESOLUTION;
     }

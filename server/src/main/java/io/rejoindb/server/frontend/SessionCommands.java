@@ -92,11 +92,11 @@ final class SessionCommands {
 
   /**
    * Returns the history id and a mark, as text that is opaque to clients. The client keeps the mark
-   * that it has {@code seen}, unless this is a leader that has that entry.
+   * that it has {@code seen}, unless this process leads or has led with that entry.
    */
   private static String formatHistory(
       FrontendContext context, HistoryId historyId, @Nullable ClientWatermark seen) {
-    Timeline timeline = context.requests().findTimeline();
+    Timeline timeline = context.requests().findLatestTimeline(historyId);
     EntryMark seenMark =
         seen != null && seen.historyId().equals(historyId) ? seen.mark() : EntryMark.NONE;
     EntryMark mark = timeline != null && timeline.contains(seenMark) ? timeline.last() : seenMark;
