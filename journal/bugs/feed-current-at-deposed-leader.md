@@ -6,3 +6,5 @@
 - **Fix:** every `RJ.CHANGES` passes the barrier first.
 - **Cost:** one confirmation round for each call, shared with other reads; not measured. A leader without a quorum no longer delivers the entries that it has.
 - **Test:** `FeedMemoryTest.deposedLeaderDoesNotReportThatACursorIsCurrent`.
+- **The reproduction** repeats a redirected write on one connection, which is now [closed](pipeline-hole.md). It passes once its writers declare `independent-writes`. Its second reader, an independent test of the disk fixes,
+  found that copy as strict, and saw it fail on ad7e6fde. The project's test is weaker: it does not cover `hasReached`.

@@ -14,3 +14,6 @@ followers that copy the log before the first commit, a restarted volume, and `RJ
 **Cost.** In a forced or restored group, a member reports no watermark between its start and its promotion. The voters still do.
 
 **Test.** The scenario `ABANDON_FORCED_RECOVERY`, and its mutant of `Watermark` in `MutationTest`.
+
+**A weaker check.** After a forced recovery, the simulated operator now also empties volumes of related histories while a member reports `OTHER_HISTORY`. Two second readers found that random seeds therefore
+cannot notice a needless obstacle of that kind. The scenarios of abandoned recoveries still can.

@@ -20,6 +20,7 @@ import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.Workers;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,7 +86,10 @@ class FeedMemoryTest {
 
   @Test
   void deposedLeaderDoesNotReportThatACursorIsCurrent() {
-    replica.call("SET a 1");
+    replica.call("SET a 0");
+    Request beforeDeposition = requestChange("SET a 1", new MemoryBudget(16 << 20));
+    assertThat(ChangeBatchCodec.decodeBatch(beforeDeposition.getReply()).state())
+        .isEqualTo(ChangeBatch.State.CURRENT);
     replica.isDeposed = true;
 
     SteppedConnection connection =
