@@ -7,11 +7,11 @@ They recovered the old membership, served an old value, and acknowledged writes 
 
 **Cause.** A recovery accepts an empty volume or a declaration for a minority of the seats in its log's membership. A retired name is such a seat for ever, and the fault bound does not count it.
 
-**Fix.** No volume that takes part knows better, so the evidence must come from outside. A recovery with a declared or non-matching member now waits for the names that the address file lists
+**Fix.** No volume that takes part knows better, so the evidence must come from outside. A recovery with a declared or non-matching member now waits for the names that the address file [of any reporting process](outdated-address-file-recovers-old-membership.md) lists
 beyond its membership and the original layout. It also [waits for the witness](detached-intact-volume.md), whose later position vetoes it.
 Waiting in every recovery was rejected: a spare or retired name in the file would stop a plain cold start.
 
-**What remains.** A group with no intact witness, and no other group that holds its watermark, is still exposed if its addresses come from a template, if the successor reuses an original name,
+**What remains.** A group with no intact witness, and no other group that holds its watermark, is still exposed if its addresses come from a template, if every address file in the recovery predates the replacement, if the successor reuses an original name,
 or if every retired name runs on a copy that matches. Closing that needs a record of replacements outside the group's volumes, which every machine receives.
 
 **Cost.** Such a recovery also waits for a listed name that is no member, until it runs or is removed from the file. `status` says so.

@@ -111,7 +111,8 @@ public final class FakeProcess {
         null,
         false,
         false,
-        false);
+        false,
+        List.of());
   }
 
   private static GenerationId createGenerationId() {

@@ -122,11 +122,7 @@ public final class AddressBook implements MemberDirectory {
 
   /** Returns the data members of {@code group} that the file lists beyond those of the layout. */
   public List<MemberName> listAddedMembers(GroupId group) {
-    ClusterLayout current = layout;
-    return listedAddresses.keySet().stream()
-        .filter(name -> current.findGroup(name).filter(group::equals).isPresent())
-        .filter(name -> !current.getMembers(group).contains(name))
-        .toList();
+    return listReplacementNames(group).stream().filter(listedAddresses::containsKey).toList();
   }
 
   /**

@@ -87,7 +87,8 @@ public final class Fixtures {
         null,
         false,
         true,
-        false);
+        false,
+        List.of());
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

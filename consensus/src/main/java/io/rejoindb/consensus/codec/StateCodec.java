@@ -28,6 +28,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessRecord;
+import java.util.List;
 import java.util.Set;
 
 /** Encodes what a member persists and reports about itself. */
@@ -75,6 +76,7 @@ public final class StateCodec {
       out.writeBoolean(report.forcing());
       out.writeBoolean(report.trustsWitness());
       out.writeBoolean(report.awaitsMembers());
+      out.writeList(report.addedMembers(), ValueCodec::writeName);
     }
   }
 
@@ -96,7 +98,8 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null,
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
+        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of());
   }
 
   private static void writeOffer(Encoder out, VolumeOffer offer) {

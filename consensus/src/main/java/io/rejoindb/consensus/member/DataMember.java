@@ -151,7 +151,6 @@ public final class DataMember implements MemberBehavior {
                 shared.peers(),
                 shared.messenger(),
                 shared.ports().watermarks(),
-                shared.ports().addedMembers(),
                 log,
                 admissionState,
                 imageFetcher),

@@ -72,6 +72,7 @@ public final class Member {
             shared.leaderContact(),
             shared.messenger(),
             shared.declarations(),
+            shared.ports().addedMembers(),
             log,
             admissionState,
             this::addFlags);

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
  * @param awaitsMembers whether its own recovery lacks the report of a member; never before peer
  *     protocol 3
+ * @param addedMembers the data members that its address file lists beyond the layout; empty before
+ *     peer protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -38,7 +40,8 @@ public record Report(
     @Nullable Peer standby,
     boolean forcing,
     boolean trustsWitness,
-    boolean awaitsMembers) {
+    boolean awaitsMembers,
+    List<MemberName> addedMembers) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {
@@ -61,6 +64,7 @@ public record Report(
   public Report {
     generations = List.copyOf(generations);
     declarations = List.copyOf(declarations);
+    addedMembers = List.copyOf(addedMembers);
     flags =
         Collections.unmodifiableSet(
             flags.isEmpty() ? EnumSet.noneOf(Flag.class) : EnumSet.copyOf(flags));

@@ -7,6 +7,9 @@ import java.util.List;
 public interface AddedMembers {
   AddedMembers NONE = List::of;
 
-  /** Returns the group's data members that the address file lists, and its layout does not. */
+  /**
+   * Returns the group's data members that the address file lists, and its layout does not. Each
+   * tick calls it.
+   */
   List<MemberName> listNames();
 }

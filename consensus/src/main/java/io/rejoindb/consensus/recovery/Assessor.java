@@ -8,7 +8,6 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ImageFetcher;
@@ -32,7 +31,6 @@ public final class Assessor {
   private final PeerTable peers;
   private final Messenger messenger;
   private final OutsideWatermarks outsideWatermarks;
-  private final AddedMembers addedMembers;
   private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
@@ -47,7 +45,6 @@ public final class Assessor {
       PeerTable peers,
       Messenger messenger,
       OutsideWatermarks outsideWatermarks,
-      AddedMembers addedMembers,
       ReplicatedLog log,
       AdmissionState admissionState,
       ImageFetcher imageFetcher) {
@@ -57,7 +54,6 @@ public final class Assessor {
     this.peers = peers;
     this.messenger = messenger;
     this.outsideWatermarks = outsideWatermarks;
-    this.addedMembers = addedMembers;
     this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
@@ -148,7 +144,7 @@ public final class Assessor {
       }
     }
     if (obstacle == null) {
-      obstacle = findDamageObstacle(evidence);
+      obstacle = RecoveryConditions.findDamageObstacle(evidence);
     }
     if (obstacle == null && !log.hasStore()) {
       return new RecoveryObstacle(
@@ -159,20 +155,6 @@ public final class Assessor {
               + log.getLastPosition());
     }
     return obstacle;
-  }
-
-  /**
-   * Returns the wait for a process that may know of later writes, or null. Once one data volume is
-   * known to be lost, others may be stale unnoticed.
-   */
-  @Nullable RecoveryObstacle findDamageObstacle(Evidence evidence) {
-    List<MemberName> damaged = evidence.listDamagedMembers();
-    if (damaged.isEmpty()) {
-      return null;
-    }
-    RecoveryObstacle added =
-        RecoveryConditions.findAddedMemberObstacle(evidence, addedMembers.listNames());
-    return added != null ? added : RecoveryConditions.findSilentWitnessObstacle(evidence, damaged);
   }
 
   /** Gives a stalled volume with a better log the witness delay to resume. */

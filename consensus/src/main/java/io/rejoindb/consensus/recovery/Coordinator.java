@@ -86,7 +86,7 @@ public final class Coordinator {
     Evidence evidence = gatherEvidence();
     return evidence != null
         && RecoveryConditions.findObstacle(evidence, true) == null
-        && assessor.findDamageObstacle(evidence) == null;
+        && RecoveryConditions.findDamageObstacle(evidence) == null;
   }
 
   public RequestResult forceRecover() {
@@ -290,7 +290,10 @@ public final class Coordinator {
             || obstacle.kind() != found.kind()
             || !obstacle.members().equals(found.members());
     obstacle = found;
-    state.setAwaitingMembers(found.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
+    state.setAwaitingMembers(
+        found.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS
+            || (found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS
+                && !forcedRecovery.isActive()));
     if (changed
         && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS
         && found.kind() != RecoveryObstacle.Kind.YIELDING) {

@@ -99,7 +99,7 @@ final class Precedence {
     // Its holder may be cut off from a member that this process hears, which then copies that log.
     if (better == null
         || !better.report().awaitsMembers()
-        || !evidence.listMissingMembers().isEmpty()) {
+        || !RecoveryConditions.hasRequiredReports(evidence)) {
       takeoverTimer = null;
     } else if (takeoverTimer == null) {
       takeoverTimer =

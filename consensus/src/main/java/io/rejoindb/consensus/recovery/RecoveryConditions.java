@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -76,19 +77,47 @@ final class RecoveryConditions {
     return null;
   }
 
+  /** Returns whether every process that a recovery under K would wait for has reported. */
+  static boolean hasRequiredReports(Evidence evidence) {
+    return evidence.listMissingMembers().isEmpty()
+        && findDamageObstacle(evidence) == null
+        && new RecoveryMembership(evidence).canReachQuorum();
+  }
+
+  /**
+   * Returns the wait for a process that may know of later writes, or null. Once one data volume is
+   * known to be lost, others may be stale unnoticed.
+   */
+  static @Nullable RecoveryObstacle findDamageObstacle(Evidence evidence) {
+    List<MemberName> damaged = evidence.listDamagedMembers();
+    if (damaged.isEmpty()) {
+      return null;
+    }
+    RecoveryObstacle added = findAddedMemberObstacle(evidence);
+    return added != null ? added : findSilentWitnessObstacle(evidence, damaged);
+  }
+
   /**
    * Returns the wait for silent members that K lacks, or null. K may predate the {@code
    * replace-member} that added them, and then counts retired names, which no fault bound limits.
+   * Every report counts, since the machine with the best log under K may have an outdated file.
    */
-  static @Nullable RecoveryObstacle findAddedMemberObstacle(
-      Evidence evidence, List<MemberName> addedNames) {
+  private static @Nullable RecoveryObstacle findAddedMemberObstacle(Evidence evidence) {
     List<MemberName> silent =
-        addedNames.stream()
+        evidence.getAll().stream()
+            .flatMap(other -> other.report().addedMembers().stream())
+            .distinct()
+            .sorted()
             .filter(name -> evidence.getMembership().findSeat(name) == null)
             .filter(name ->
                 evidence.getAll().stream()
                     .noneMatch(
                         other -> other.name().equals(name) && other.report().representsMember()))
+            .toList();
+    List<MemberName> listingMembers =
+        evidence.getAll().stream()
+            .filter(other -> !Collections.disjoint(other.report().addedMembers(), silent))
+            .map(PeerTable.PeerReport::name)
             .toList();
     return silent.isEmpty()
         ? null
@@ -97,11 +126,13 @@ final class RecoveryConditions {
             silent,
             "the best log may predate the replace-member that added "
                 + silent
-                + "; remove a name from the address file only if it is not a member");
+                + "; remove a name from the address file of "
+                + listingMembers
+                + " only if it is not a member");
   }
 
   /** Returns the wait for a silent witness, which could veto the best log, or null. */
-  static @Nullable RecoveryObstacle findSilentWitnessObstacle(
+  private static @Nullable RecoveryObstacle findSilentWitnessObstacle(
       Evidence evidence, List<MemberName> damaged) {
     List<MemberName> silent =
         evidence.listMembers(seat ->

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeOffer;
+import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.state.DeclarationTable;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
@@ -34,6 +35,7 @@ public final class Announcer {
   private final LeaderContact leaderContact;
   private final Messenger messenger;
   private final DeclarationTable declarations;
+  private final AddedMembers addedMembers;
   private final Timing timing;
   private final LogView log;
   private final AdmissionState admissionState;
@@ -52,6 +54,7 @@ public final class Announcer {
       LeaderContact leaderContact,
       Messenger messenger,
       DeclarationTable declarations,
+      AddedMembers addedMembers,
       LogView log,
       AdmissionState admissionState,
       Consumer<Set<Report.Flag>> addRoleFlags) {
@@ -62,6 +65,7 @@ public final class Announcer {
     this.leaderContact = leaderContact;
     this.messenger = messenger;
     this.declarations = declarations;
+    this.addedMembers = addedMembers;
     this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
@@ -112,7 +116,8 @@ public final class Announcer {
         state.isLeader() ? leaderContact.findStandby() : null,
         state.isForcing(),
         timing.trustsWitness(),
-        state.isAwaitingMembers());
+        state.isAwaitingMembers(),
+        addedMembers.listNames());
   }
 
   /**

@@ -216,7 +216,8 @@ class RecoveryConditionsTest {
             null,
             false,
             trustsWitness,
-            false));
+            false,
+            List.of()));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -6,7 +6,6 @@ import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.ReplicaIdentity;
-import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.LeaderCounter;
@@ -66,7 +65,6 @@ public final class Core implements CoreExecutor {
         log,
         storage,
         (_, onFetched) -> execute(() -> onFetched.accept(List.of())),
-        AddedMembers.NONE,
         LeaderCounter.NONE);
   }
 
@@ -76,7 +74,6 @@ public final class Core implements CoreExecutor {
       LogSummary log,
       ReplicaStorage storage,
       OutsideWatermarks watermarks,
-      AddedMembers addedMembers,
       LeaderCounter leaderCounter) {
     OutsideWatermarks watermarksAsEvents =
         (timeout, onFetched) ->
@@ -90,7 +87,7 @@ public final class Core implements CoreExecutor {
               created,
               storage,
               watermarksAsEvents,
-              addedMembers,
+              () -> host.listAddedMembers(identity.group()),
               leaderCounter,
               new Listener(),
               host.getRandom(),

@@ -38,6 +38,7 @@ public final class CoreHost {
   private final ProcessInfo self;
   private final EventLoop eventLoop;
   private final ConsensusNetwork network;
+  private final Function<GroupId, List<MemberName>> addedMembers;
   private final Timing timing;
   private final RandomGenerator random;
   private final EventLog eventLog;
@@ -55,6 +56,7 @@ public final class CoreHost {
   /**
    * Creates a host without cores.
    *
+   * @param addedMembers returns the data members that the address file lists beyond the layout
    * @param random thread-safe and unpredictable
    * @param onFailure receives an exception from a core, after which the process must exit
    */
@@ -62,6 +64,7 @@ public final class CoreHost {
       ProcessInfo self,
       EventLoop eventLoop,
       ConsensusNetwork network,
+      Function<GroupId, List<MemberName>> addedMembers,
       Timing timing,
       RandomGenerator random,
       EventLog eventLog,
@@ -69,6 +72,7 @@ public final class CoreHost {
     this.self = self;
     this.eventLoop = eventLoop;
     this.network = network;
+    this.addedMembers = addedMembers;
     this.timing = timing;
     this.random = random;
     this.eventLog = eventLog;
@@ -209,6 +213,10 @@ public final class CoreHost {
       views.put(view.group(), view);
       viewListeners.forEach(listener -> listener.accept(view));
     }
+  }
+
+  List<MemberName> listAddedMembers(GroupId group) {
+    return addedMembers.apply(group);
   }
 
   private Core createCore(

@@ -211,13 +211,7 @@ final class DataMember implements Member {
     core = newCore;
     latestStorage = storage;
     moveHost.attachVolume(disk);
-    newCore.start(
-        state,
-        log,
-        storage,
-        gossip,
-        () -> node.getAddressBook().listAddedMembers(group),
-        spreadCache);
+    newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmth();
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(storage);

@@ -113,7 +113,14 @@ final class Node implements NodeHandle {
             problem -> eventLog.logEvent(null, LifecycleEvent.PEER_REJECTED, problem));
     coreHost =
         new CoreHost(
-            self, eventLoop, network, config.getTiming(), random, eventLog, signals::raiseFailure);
+            self,
+            eventLoop,
+            network,
+            addressBook::listAddedMembers,
+            config.getTiming(),
+            random,
+            eventLog,
+            signals::raiseFailure);
   }
 
   ServerOptions getOptions() {

@@ -220,7 +220,8 @@ final class GossipCluster implements AutoCloseable {
               null,
               false,
               false,
-              false);
+              false,
+              List.of());
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

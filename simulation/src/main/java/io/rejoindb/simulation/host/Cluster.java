@@ -19,7 +19,9 @@ import io.rejoindb.storage.identity.VolumeRoot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class Cluster {
   private final WatermarkRegistry watermarks = new WatermarkRegistry();
   private final List<Observer> observers = new ArrayList<>();
   private final List<ReplicaProcess> processes = new ArrayList<>();
+  private final Set<MemberName> membersWithOutdatedFile = new HashSet<>();
   private LeaderCounter leaderCounter = LeaderCounter.NONE;
   private AddedMembers addedMembers = AddedMembers.NONE;
   private int processCount;
@@ -59,8 +62,13 @@ public final class Cluster {
     addedMembers = members;
   }
 
-  List<MemberName> listAddedMembers() {
-    return addedMembers.listNames();
+  /** Gives the processes of {@code name} an address file that lists no added member. */
+  public void revertAddressFile(MemberName name) {
+    membersWithOutdatedFile.add(name);
+  }
+
+  List<MemberName> listAddedMembers(MemberName reader) {
+    return membersWithOutdatedFile.contains(reader) ? List.of() : addedMembers.listNames();
   }
 
   /** Tells the other groups the watermark of each running core, as gossip does. */

@@ -92,7 +92,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
             this,
             storage,
             this,
-            cluster::listAddedMembers,
+            () -> cluster.listAddedMembers(process.getMember().name()),
             cluster::countLeadersAt,
             this,
             random.fork(),

@@ -31,6 +31,13 @@ final class ReplacementScenarios {
     retired.forEach(process -> process.crash(ExitCause.KILLED));
   }
 
+  /** Only B, which is empty and cannot coordinate, has an address file that lists N and O. */
+  static void startRetiredMembersWithOutdatedFiles(Script script) {
+    script.getGroup().cluster().revertAddressFile(new MemberName("A"));
+    script.getGroup().cluster().revertAddressFile(new MemberName("C"));
+    startRetiredMembers(script);
+  }
+
   /**
    * N and O replace A and B. After a power cut C comes back rolled back to before that, the retired
    * A on its own volume, and the retired B on an empty one.

@@ -52,6 +52,8 @@ public enum Scenario {
   CLONE_EVERY_VOTER(5, 0, QuorumScenarios::cloneEveryVoter),
   REPLACE_CLONE_BY_ORIGINAL(3, 0, RecoveryScenarios::replaceCloneByOriginal),
   START_RETIRED_MEMBERS(3, 0, ReplacementScenarios::startRetiredMembers),
+  START_RETIRED_MEMBERS_WITH_OUTDATED_FILES(
+      3, 0, ReplacementScenarios::startRetiredMembersWithOutdatedFiles),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_TWINS_IN_TURN(3, 0, RecoveryScenarios::pauseTwinsInTurn),
   ABANDON_HISTORY_OF_MAJORITY(
@@ -96,6 +98,16 @@ public enum Scenario {
       5, 1, Witness.UNTRUSTED, WitnessScenarios::rollBackWitnessAndTwoHolders),
   START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::startWitnessAfterThreeDamagedHolders),
+  RECOVER_BESIDE_BROKEN_WITNESS_LINK(
+      5,
+      1,
+      Witness.UNTRUSTED,
+      script -> WitnessScenarios.recoverBesideBrokenWitnessLink(script, "B")),
+  RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK(
+      5,
+      1,
+      Witness.UNTRUSTED,
+      script -> WitnessScenarios.recoverBesideBrokenWitnessLink(script, "BC")),
   DECLARE_MEMBER_LOST_BESIDE_WITNESS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::declareMemberLostBesideWitness),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),

@@ -45,6 +45,22 @@ final class WitnessScenarios {
     script.requireWrite();
   }
 
+  /**
+   * After a power cut only A has the last entry, the members {@code emptyNames} start empty, and
+   * the link between A and the witness is down.
+   */
+  static void recoverBesideBrokenWitnessLink(Script script, String emptyNames) {
+    script.dropEntriesTo("BCDEW");
+    script.submitWrites();
+    script.settle();
+    script.cutPower("ABCDEW");
+    script.dropMessages((sender, recipient, _) ->
+        "AW".contains(sender.name().value()) && "AW".contains(recipient.name().value()));
+    script.startEmpty(emptyNames);
+    script.restart("ABCDEW".replace(emptyNames, ""));
+    script.requireWrite();
+  }
+
   static void cutPowerAfterWriteWithoutDAndE(Script script) {
     script.partition("DE");
     script.requireWrite();

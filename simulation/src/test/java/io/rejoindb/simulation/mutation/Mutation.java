@@ -229,12 +229,18 @@ enum Mutation {
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
       new Patch(
-          "consensus.recovery.Assessor",
-          "RecoveryConditions.findSilentWitnessObstacle(evidence, damaged)",
+          "consensus.recovery.RecoveryConditions",
+          "findSilentWitnessObstacle(evidence, damaged)",
           "null")),
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
-      new Patch("consensus.recovery.Assessor", "addedMembers.listNames()", "List.of()")),
+      new Patch("consensus.rejoin.Announcer", "addedMembers.listNames()", "java.util.List.of()")),
+  RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
+      Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
+      new Patch(
+          "consensus.recovery.RecoveryConditions",
+          "other.report().addedMembers().stream()",
+          "evidence.getOwn().report().addedMembers().stream()")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,

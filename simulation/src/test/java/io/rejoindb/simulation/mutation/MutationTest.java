@@ -75,6 +75,8 @@ class MutationTest {
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.rejoin.Fencing, successor.epoch() == own.epoch() + 1 &&, ''",
     "FORCE_ABANDONED_HISTORY_AGAIN, consensus.recovery.ForcedRecovery, isActive() && ancestor.equals(parentHistory), true",
     "RECOVER_BESIDE_BROKEN_LINK, consensus.recovery.Precedence, !better.report().awaitsMembers(), true",
+    "RECOVER_BESIDE_BROKEN_WITNESS_LINK, consensus.recovery.Coordinator, found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, false",
+    "RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK, consensus.recovery.Coordinator, found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, false",
     "RESTART_TWO_DURING_SNAPSHOT, consensus.election.Ballot, && !isCopyingImage.getAsBoolean(), ''",
     "ABANDON_HISTORY_OF_MAJORITY, consensus.rejoin.Fencing, || state.getIdentity().kind() == MemberKind.WITNESS, || (report.forcing() && state.getIdentity().kind() == MemberKind.WITNESS)",
     "PAUSE_TWINS_IN_TURN, consensus.membership.Admission, && !mayExitAsSuperseded(progress), ''",
