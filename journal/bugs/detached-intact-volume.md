@@ -7,14 +7,16 @@ Three volumes match, so the group recovers without the write.
 
 **Cause.** Only the witness knows of the write. A recovery with every data member did not wait for it, so a witness that started a moment late could not object.
 
-**Fix.** If a member is declared lost or runs on a volume that does not match, the recovery waits for each witness that votes. Every acknowledged write is on four data
-members, or on three and the witness. So with an intact witness, three damaged members can no longer lose it unnoticed in such a recovery.
+**Fix.** If a member is declared lost or runs on a volume that does not match, the recovery waits for each witness that votes. A write that is acknowledged while the witness votes is on four data
+members, or on three and the witness. So if that witness is intact, three damaged members can no longer lose the write unnoticed in such a recovery.
 
 **What remains, and why.**
 
 - *The witness is damaged too, or the group has none.* Compare two runs. In one, the write happened and B, C and the witness were rolled back to the moment before. In the other, the power failed
   at that moment and only A's volume is gone. Every running process has the same bytes in both. The second is within the fault bound and must recover, so the first does too.
   Only state outside the group can differ: other groups' watermarks and a client's are checked, but they are learned lazily.
+- *The witness was `ABSENT` at the write.* Three data members are then a quorum, and the witness's intact volume holds no later position. The same two runs cannot be told apart.
+  This page and the guarantees first claimed that an intact witness always shows the loss. An independent test of the core disproved that with real processes.
 - *All three are recent copies that match, and the witness is down.* This equals a plain power cut that the witness did not survive. Refusing would make every cold start
   of up to 50 groups depend on one process, so it is a choice, not an impossibility.
 
