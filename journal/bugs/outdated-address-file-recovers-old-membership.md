@@ -10,6 +10,8 @@ served an old value, and acknowledged a write that was lost later. The group was
 **Fix.** Each report carries the added names of its process's file, also that of a witness, a refused process or a donor. The coordinator waits for their union.
 Withholding promises in Prepare was rejected: a participant does not know which seats are damaged, and the coordinator could not say what it waits for.
 
+The first version made the status JSON of earlier builds unreadable, because it required the new field. The upgrade tests found that.
+
 **What remains.** If every process in the recovery has an outdated file, as after a restore of whole machines, no file names the successors. Only an intact witness or another group's watermark then shows the loss.
 A build before peer protocol 3 neither sends the names nor waits for them.
 

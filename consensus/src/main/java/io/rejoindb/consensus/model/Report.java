@@ -64,7 +64,8 @@ public record Report(
   public Report {
     generations = List.copyOf(generations);
     declarations = List.copyOf(declarations);
-    addedMembers = List.copyOf(addedMembers);
+    // The status JSON of an earlier build lacks the field.
+    addedMembers = addedMembers == null ? List.of() : List.copyOf(addedMembers);
     flags =
         Collections.unmodifiableSet(
             flags.isEmpty() ? EnumSet.noneOf(Flag.class) : EnumSet.copyOf(flags));
