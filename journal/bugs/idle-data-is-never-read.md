@@ -1,11 +1,15 @@
-# Damage to idle data goes unnoticed
+# Damage to idle data went unnoticed
 
 **Found by** reading the code and the manual.
 
-**How it shows.** A member with a damaged file counts as healthy until something reads that file, so corrupt copies can accumulate.
+**How it showed.** A member with a damaged file counted as healthy until something read that file, so corrupt copies could accumulate.
 
-**Cause.** Only [`verify`](verify-misses-cached-corruption.md) reads idle files, and nothing runs it periodically.
+**Cause.** Only [`verify`](verify-misses-cached-corruption.md) read idle files, and nothing ran it periodically.
 
-**Open.** A background scrub would be a new feature. The runbook says to schedule `verify`.
+**Fix.** `VolumeScrubber` runs the same checks in every process, within an hour of its start and then a day after each pass. It reads for 2% of the time.
 
-**Test.** `VerifyFilesTest.findsDamageWithoutVerify`, expected to fail. It waits 3 s, so it would have to shorten a scrub's interval.
+A slow `verifyFiles` was rejected: its checkpoint would keep obsolete files and the log for hours. The scrub takes only the file names from a checkpoint, and ignores a failure of a file that has left the store.
+
+**Cost.** One flush and one read of the volume a day; the effect on latency was not measured. A new setting, `records.scrub_interval`.
+
+**Tests.** `VerifyFilesTest.findsDamageWithoutVerify`, `DamagedStoreTest.scrubSkipsAFileThatIsDeletedMeanwhile`.

@@ -11,8 +11,12 @@ settings restore the plain window.
 
 The larger of the file's value and the default alone would have left the same bug for a cluster with a window of an hour.
 
-**What remains.** With a window above 10 minutes, a member whose file has a shorter one forgets tokens early if the group stores over 128 MiB of them within the longer window.
+A leader with a window above 10 minutes also logs it in a metadata row, which earlier builds ignore. Later leaders use the longest logged window.
+
+**What remains.** A token that a leader of an earlier build accepted, with a window above 10 minutes and above that of every later leader, is forgotten early if the group stores over 128 MiB of tokens within
+that window. Nothing records that window, and it has no upper bound. The only complete fix is to forget no token before `finalize-upgrade`. It was rejected, because it would fill the disks of clusters whose files agree.
 
 **Cost.** Until the group has replicated settings, up to 256 MiB of old tokens stay in its stores.
 
-**Tests.** `OnceTest.keepsATokenBeyondItsOwnWindowWithoutReplicatedSettings` and `forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn`.
+**Tests.** `OnceTest.keepsATokenBeyondItsOwnWindowWithoutReplicatedSettings` and `forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn`; `TokenTableTest.keepsATokenForTheLongerWindowOfAnEarlierLeader`, and
+`keepsATokenForTheLongerWindowOfAnEarlierBuild`, expected to fail.

@@ -11,7 +11,7 @@ files with direct I/O. A checkpoint writes its own `CURRENT`, so the live one is
 
 Opening the live log as `inspect` does was rejected: a batch that is being appended looks like damage.
 
-**What remains.** `MANIFEST`, `CURRENT` and the identity are read through the page cache, which can hide damage to the medium. Nothing reads idle data unless `verify` is run.
+**What remains.** `MANIFEST`, `CURRENT` and the identity are read through the page cache, which can hide damage to the medium.
 
 **Cost.** `verify` reads the store twice and the log once, and flushes each store.
 

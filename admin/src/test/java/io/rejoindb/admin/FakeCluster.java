@@ -63,6 +63,8 @@ public final class FakeCluster implements ProcessGateway {
   public final List<SentAction> sentActions = new CopyOnWriteArrayList<>();
   public final List<RecentEvents.Event> events = new CopyOnWriteArrayList<>();
   public SlotUsageReport slotUsage = new SlotUsageReport(0, List.of());
+  public DigestReport digestReport =
+      DigestReport.ofUnavailable(LogIndex.ZERO, "a fake process has no records");
   public volatile Consumer<MemberName> onObserve = _ -> {};
 
   /** Whether a forced recovery ends with a leader of the old history. */
@@ -253,7 +255,7 @@ public final class FakeCluster implements ProcessGateway {
 
   @Override
   public DigestReport requestDigest(MemberName name, Address address, LogIndex index) {
-    return DigestReport.ofUnavailable(LogIndex.ZERO, "a fake process has no records");
+    return digestReport;
   }
 
   @Override

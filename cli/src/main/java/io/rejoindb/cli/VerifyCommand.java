@@ -7,6 +7,7 @@ import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
 import io.rejoindb.admin.operation.StateVerifier.MemberDigest;
 import io.rejoindb.admin.operation.StateVerifier.Verdict;
+import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
     name = "verify",
     description = {
       "Compare the replicas' records at one log position, while they serve.",
-      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest, and every slot has one owner."
+      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest, every member's files are intact, and every slot has one owner."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class VerifyCommand implements Callable<Integer> {
@@ -73,14 +74,27 @@ final class VerifyCommand implements Callable<Integer> {
           group.verdict() == Verdict.DIFFERENT
               ? "Group %s: the replicas DIFFER at index %s. Keep a copy of the odd member's volume, and restart it on an empty one.%n"
                   .formatted(group.id(), group.index())
-              : "Group %s: not every member has a digest.%n".formatted(group.id()));
+              : "Group %s: not every member has a digest and intact files.%n"
+                  .formatted(group.id()));
       for (MemberDigest member : group.members()) {
-        text.append("  %s  %s%n".formatted(member.name(), member.report().detail()));
+        text.append(formatMember(member));
       }
+      group.witnesses().forEach(witness -> text.append(formatMember(witness)));
     }
     return text.append(
             "%d of %d groups have identical replicas."
                 .formatted(results.size() - problems.size(), results.size()))
         .toString();
+  }
+
+  private static String formatMember(MemberDigest member) {
+    DigestReport report = member.report();
+    boolean isEarlierBuild =
+        report.state() == DigestReport.State.COMPUTED && !report.filesVerified();
+    return "  %s  %s%s%n"
+        .formatted(
+            member.name(),
+            report.detail(),
+            isEarlierBuild ? " (its build does not check files; upgrade it)" : "");
   }
 }

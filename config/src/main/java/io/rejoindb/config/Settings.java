@@ -182,6 +182,13 @@ public final class Settings {
               "32MiB",
               "The least log that each replica keeps, and so how far a change feed may lag."));
 
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      register(
+          Setting.ofDuration(
+              "records.scrub_interval",
+              "24h",
+              "The pause between two background checks of all files of a volume."));
+
   private Settings() {}
 
   public static List<Setting<?>> getAll() {

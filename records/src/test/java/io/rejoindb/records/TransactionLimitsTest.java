@@ -42,6 +42,41 @@ class TransactionLimitsTest {
   }
 
   @Test
+  void repeatedCopiesOfALargeHashCountOnce() {
+    replica.call("HSET {t}a" + String.join("", createCommands(2000, index -> " " + index + " 1")));
+    assertNoErrors(Collections.nCopies(200, "COPY {t}a {t}b REPLACE"));
+    assertThat(replica.call("HGET {t}b 1999")).isEqualTo("1");
+    assertThat(replica.countRows(RowFamily.FIELD)).isEqualTo(4000);
+  }
+
+  @Test
+  void abortedTxnRestoresALargeHashThatItDeleted() {
+    replica.call("HSET {t}a" + String.join("", createCommands(300, index -> " " + index + " 1")));
+    List<Reply> replies =
+        runTransaction(
+            List.of(
+                "COPY {t}a {t}b",
+                "RJ.TXN {t} DO 2 DEL {t}b DO 3 COPY {t}a {t}c DO 2 DEL {t}c DO 2 INCR {t}a",
+                "HGET {t}b 299"));
+    assertThat(TestConnection.format(replies.get(1))).startsWith("TXNABORT");
+    assertThat(TestConnection.format(replies.get(2))).isEqualTo("1");
+    assertThat(replica.countRows(RowFamily.FIELD)).isEqualTo(600);
+  }
+
+  /** The changed rows of all rounds exceed the 256 MiB that a reply may hold. */
+  @ParameterizedTest
+  @CsvSource({"125000, 0", "1000000, 0", "1000000, 500000"})
+  void partOfAChangedValueCountsOnlyItsLength(int valueBytes, int offset) {
+    replica.call("SETRANGE {t}a " + (valueBytes - 1) + " x");
+    List<String> commands = new ArrayList<>();
+    for (int index = 0; index < 3000; index++) {
+      commands.add("SETBIT {t}a " + index + " 1");
+      commands.add("GETRANGE {t}a %d %d".formatted(offset, offset + 2999));
+    }
+    assertNoErrors(commands);
+  }
+
+  @Test
   void abortedTxnRestoresTheValueThatEarlierCommandsLeft() {
     replica.call("SET {t}a 10");
     List<Reply> replies =

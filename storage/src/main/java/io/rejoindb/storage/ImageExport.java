@@ -10,7 +10,7 @@ import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogRange;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** A checkpoint that is being sent, and the pin that keeps the log after it. */
 final class ImageExport implements Closeable {
@@ -42,8 +42,8 @@ final class ImageExport implements Closeable {
     store.checkpoint(directory);
   }
 
-  void verifyCheckpoint(BooleanSupplier isCancelled) throws IOException {
-    stores.verifyExcept(disk, directory, _ -> isCancelled.getAsBoolean());
+  void verifyCheckpoint(Predicate<String> isExcluded) throws IOException {
+    stores.verifyExcept(disk, directory, isExcluded);
   }
 
   /** Returns the image of the checkpoint. Closing it closes this export. */

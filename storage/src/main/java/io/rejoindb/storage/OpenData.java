@@ -1,7 +1,9 @@
 package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.Closeable;
@@ -34,7 +36,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       if (openedLog.isDone()) {
         joinLog(openedLog);
       }
-      store = openStore(directory, stores);
+      store = openStore(directory, stores, openedLog);
       Log log = joinLog(openedLog);
       DataDirectory.alignLog(log, store.getAppliedState(), state);
       if (store instanceof DiscardedStore) {
@@ -76,11 +78,23 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     }
   }
 
-  private static StateStore openStore(DataDirectory directory, StateStore.Factory stores)
+  private static StateStore openStore(
+      DataDirectory directory, StateStore.Factory stores, CompletableFuture<Log> openedLog)
       throws IOException {
     DiscardedStore discarded = DiscardedStore.readMarker(directory);
     if (discarded == null) {
-      return stores.open(directory.disk(), directory.findStorePath());
+      String path = directory.findStorePath();
+      AppliedState applied = stores.checkBeforeOpen(directory.disk(), path);
+      // A crash leaves unreferenced files that the log can replace. After damage to the store's
+      // metadata they may be the only copy of their entries.
+      if (applied != null) {
+        LogPosition base = joinLog(openedLog).getRange().base();
+        if (base.index().isAfter(applied.position().index())) {
+          throw new CorruptDataException(
+              "the store is at " + applied.position() + ", before the log's base " + base);
+        }
+      }
+      return stores.open(directory.disk(), path);
     }
     // The process that wrote the marker may have died before it synced or deleted anything.
     directory.disk().syncDirectory(directory.path());

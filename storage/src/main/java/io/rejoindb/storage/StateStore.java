@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine that committed entries are applied to. It has no write-ahead log of its own:
@@ -40,6 +41,17 @@ public interface StateStore extends Closeable {
     default AppliedState verifyExcept(Disk disk, String directory, Predicate<String> isExcluded)
         throws IOException {
       return verify(disk, directory);
+    }
+
+    /**
+     * Checks, without modifying {@code directory}, that none of the closed store's files is missing
+     * or truncated.
+     *
+     * @return the state at which {@link #open} would open the store, if it would also delete data
+     *     files that this state does not refer to; otherwise null
+     */
+    default @Nullable AppliedState checkBeforeOpen(Disk disk, String directory) throws IOException {
+      return null;
     }
 
     /** Returns the highest format of {@code entries}. */

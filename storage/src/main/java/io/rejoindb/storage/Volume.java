@@ -22,6 +22,8 @@ import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.log.Log;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +32,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -282,16 +285,57 @@ public final class Volume implements ImageProvider, Closeable {
    * @param isCancelled is polled between files, and skips the rest
    */
   public void verifyFiles(BooleanSupplier isCancelled) throws IOException {
+    var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
+    data.log().verifySegments(isCancelled);
+  }
+
+  /**
+   * Does what {@link #verifyFiles} does, but skips the files that the store deletes meanwhile. It
+   * keeps no file or entry from being deleted, so {@code isCancelled} may pause for any time.
+   *
+   * @param random orders the files, so that interrupted calls do not all read the same ones
+   */
+  public void scrubFiles(BooleanSupplier isCancelled, RandomGenerator random) throws IOException {
+    List<String> names = new ArrayList<>();
+    // Each name is collected, and so excluded.
+    String directory = verifyCheckpoint(names::add);
+    Collections.shuffle(names, random);
+    data.log().verifySegments(isCancelled);
+    for (String name : names) {
+      if (isCancelled.getAsBoolean()) {
+        return;
+      }
+      try {
+        stores.verifyFile(disk, Disk.join(directory, name));
+      } catch (IOException failure) {
+        // The store renames an obsolete file before it truncates it.
+        try (Closeable _ = lockOpenData(dataLock.readLock())) {
+          if (directory.equals(getStorePath())
+              && disk.isDirectory(directory)
+              && disk.list(directory).contains(name)) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /** Repairs the identity, verifies a temporary checkpoint, and returns the path of its store. */
+  private String verifyCheckpoint(Predicate<String> isExcluded) throws IOException {
     root.repairIdentity();
     try (var export = new ImageExport(disk, stores, retention, exportCount.incrementAndGet())) {
-      Log log;
+      String storePath;
       try (Closeable _ = lockOpenData(dataLock.readLock())) {
-        log = data.log();
+        storePath = getStorePath();
         export.createCheckpoint(data.store());
       }
-      log.verifySegments(isCancelled);
-      export.verifyCheckpoint(isCancelled);
+      export.verifyCheckpoint(isExcluded);
+      return storePath;
     }
+  }
+
+  private String getStorePath() {
+    return new DataDirectory(disk, root.getIdentity().getDataDirectory()).getStorePath();
   }
 
   /** Starts to stage {@code source}, replacing a staged image and reusing its matching chunks. */

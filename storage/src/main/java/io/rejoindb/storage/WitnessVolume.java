@@ -30,6 +30,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The volume of a witness process: the durable state of each of its groups. Not thread-safe.
@@ -39,17 +41,27 @@ import org.jspecify.annotations.Nullable;
  * segments.
  */
 public final class WitnessVolume implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessVolume.class);
+
+  private final Disk disk;
+  private final VolumeRoot root;
+  private final StorageOptions options;
   private final Log log;
   private final SortedMap<GroupId, DurableState> states;
-  private final @Nullable String corruption;
 
   private record GroupState(GroupId group, DurableState state) {}
 
   private WitnessVolume(
-      Log log, SortedMap<GroupId, DurableState> states, @Nullable String corruption) {
+      Disk disk,
+      VolumeRoot root,
+      StorageOptions options,
+      Log log,
+      SortedMap<GroupId, DurableState> states) {
+    this.disk = disk;
+    this.root = root;
+    this.options = options;
     this.log = log;
     this.states = states;
-    this.corruption = corruption;
   }
 
   /**
@@ -68,7 +80,7 @@ public final class WitnessVolume implements Closeable {
     VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
     SortedMap<GroupId, DurableState> states = new TreeMap<>();
     Log log = root.openData(new WitnessDataFormat(disk, options.log(), random, states));
-    WitnessVolume volume = new WitnessVolume(log, states, root.getCorruption());
+    WitnessVolume volume = new WitnessVolume(disk, root, options, log, states);
     Map<GroupId, DurableState> opened = new TreeMap<>();
     for (GroupId group : groups) {
       opened.put(group, volume.getState(group).withNewGeneration(GenerationId.draw(random)));
@@ -97,7 +109,7 @@ public final class WitnessVolume implements Closeable {
 
   /** Returns the corruption for which {@link #open} set the data aside, or null. */
   public @Nullable String getCorruptionFoundAtOpen() {
-    return corruption;
+    return root.getCorruption();
   }
 
   /** Durably and atomically saves {@code changed}. May be repeated after a full disk. */
@@ -106,12 +118,40 @@ public final class WitnessVolume implements Closeable {
     boolean spansSegments = log.getSizeBytesFrom(LogIndex.ZERO) > log.getSizeBytesFrom(index);
     SortedMap<GroupId, DurableState> written = new TreeMap<>(spansSegments ? states : Map.of());
     written.putAll(changed);
-    byte[] payload = Encoder.encode(written, WitnessVolume::writeStates);
-    log.append(List.of(new DataEntry(new LogPosition(Term.ZERO, index), payload)));
+    appendStates(index, written);
     states.putAll(changed);
     if (spansSegments) {
       log.compact(index.previous(), 0);
     }
+  }
+
+  /**
+   * Reads the volume as {@link #open} would, and writes the states again unless it finds them all.
+   * It also repairs a damaged identity copy. May be repeated after a full disk.
+   *
+   * @return whether the log was intact
+   */
+  public boolean verifyAndRepairFiles() throws IOException {
+    root.repairIdentity();
+    String damage;
+    try {
+      if (readStates(disk, root.getIdentity(), options).equals(states)) {
+        return true;
+      }
+      damage = "it lacks saved states";
+    } catch (CorruptDataException corrupt) {
+      damage = corrupt.getMessage();
+    }
+    LOGGER.error("Repairing the log from the states in memory: {}", damage);
+    // Replacing every entry atomically starts a segment that refers to no other.
+    appendStates(log.getRange().base().index().next(), states);
+    return false;
+  }
+
+  private void appendStates(LogIndex index, SortedMap<GroupId, DurableState> written)
+      throws IOException {
+    byte[] payload = Encoder.encode(written, WitnessVolume::writeStates);
+    log.append(List.of(new DataEntry(new LogPosition(Term.ZERO, index), payload)));
   }
 
   @Override

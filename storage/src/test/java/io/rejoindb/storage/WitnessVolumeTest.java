@@ -24,6 +24,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessVolumeTest {
   private static final VolumeOwner OWNER =
@@ -62,6 +64,28 @@ class WitnessVolumeTest {
       try (WitnessVolume volume = WitnessVolume.open(disk, OWNER, GROUPS, SMALL, random)) {
         assertThat(volume.getCorruptionFoundAtOpen()).isNotNull();
         assertThat(volume.getState(GROUPS.getFirst()).generations()).hasSize(1);
+      }
+    }
+  }
+
+  /** Damage to the last batch would look like a torn tail to the next start. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verificationRepairsADamagedLog(boolean isLastBatch) throws IOException {
+    List<GroupId> groups = GROUPS.subList(0, 1);
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      WitnessVolume.open(disk, OWNER, groups, SMALL, random).close();
+      try (WitnessVolume volume = WitnessVolume.open(disk, OWNER, groups, SMALL, random)) {
+        assertThat(volume.verifyAndRepairFiles()).isTrue();
+        flipBit(
+            listSorted(directory.resolve("data-1/log")).getFirst(),
+            (isLastBatch ? 2 : 1) * BLOCK + 50);
+
+        assertThat(volume.verifyAndRepairFiles()).isFalse();
+        assertThat(volume.verifyAndRepairFiles()).isTrue();
+      }
+      try (WitnessVolume volume = WitnessVolume.open(disk, OWNER, groups, SMALL, random)) {
+        assertThat(volume.getState(groups.getFirst()).generations()).hasSize(3);
       }
     }
   }

@@ -47,7 +47,7 @@ class EarlierBuildTest {
     MemberName name = cluster.getLayout().getMemberName(GROUP, 0);
     Path watermarkFile = cluster.getVolumes().getVolume(name).resolve("watermarks");
     Conditions.waitUntil("a saved watermark", () -> Files.exists(watermarkFile));
-    SampleVolumesTest.assertReplicasAgree(cluster); // Every member has then applied the key.
+    SampleVolumesTest.assertDigestsAgree(cluster); // Every member has then applied the key.
     cluster.stopAll();
 
     selectLauncher(Cli.getLauncher().script());

@@ -137,7 +137,7 @@ class RollingUpgradeTest {
         load.waitForWrites();
         new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));
         load.waitForWrites();
-        SampleVolumesTest.assertReplicasAgree(cluster);
+        SampleVolumesTest.assertDigestsAgree(cluster);
       }
     }
   }

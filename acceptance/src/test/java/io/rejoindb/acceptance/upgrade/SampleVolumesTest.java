@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.StoreDirectories;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.StateVerifier;
+import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -26,6 +29,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -120,7 +124,7 @@ class SampleVolumesTest {
       cluster.waitUntilHealthy();
       new SampleRecords(client, tag).writeAll();
       new ChunkedSampleRecords(client, tag).writeAll();
-      assertReplicasAgree(cluster); // Logs a digest marker.
+      assertDigestsAgree(cluster); // Logs a digest marker.
     }
     cluster.killAll();
 
@@ -185,5 +189,19 @@ class SampleVolumesTest {
   static void assertReplicasAgree(LocalCluster cluster) throws Exception {
     Cli.assertSucceeds(
         "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
+  }
+
+  /** For a cluster with members of an earlier build, whose files {@code verify} cannot confirm. */
+  static void assertDigestsAgree(LocalCluster cluster) {
+    StateVerifier verifier =
+        new StateVerifier(cluster.getAdmin(), () -> new Poller(Duration.ofMinutes(10), _ -> {}));
+    for (GroupId group : cluster.getLayout().getGroups()) {
+      StateVerifier.GroupDigests digests = verifier.verifyGroup(group);
+      assertThat(digests.members())
+          .hasSize(cluster.getLayout().groupSize())
+          .allMatch(member -> member.report().state() == DigestReport.State.COMPUTED);
+      assertThat(digests.members().stream().map(member -> member.report().detail()).distinct())
+          .hasSize(1);
+    }
   }
 }

@@ -19,15 +19,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code verify}: compares the records of a group's replicas at one log position, online. */
 public final class StateVerifier {
   /** The result for one group. */
   public enum Verdict {
-    /** Every data member has the same digest. */
+    /** Every data member has the same digest, and every member's files are intact. */
     IDENTICAL,
-    /** The digests that exist are the same, but some member has none. */
+    /** The digests that exist are the same, but some member has none or has unverified files. */
     INCOMPLETE,
     DIFFERENT
   }
@@ -35,9 +36,13 @@ public final class StateVerifier {
   /** One member's answer. */
   public record MemberDigest(MemberName name, DigestReport report) {}
 
-  /** The answers of one group's data members for the marker at {@code index}. */
+  /** The answers of one group's members for the marker at {@code index}. */
   public record GroupDigests(
-      GroupId id, Verdict verdict, LogIndex index, List<MemberDigest> members) {}
+      GroupId id,
+      Verdict verdict,
+      LogIndex index,
+      List<MemberDigest> members,
+      List<MemberDigest> witnesses) {}
 
   private final AdminClient client;
   private final Supplier<Poller> pollers;
@@ -52,9 +57,14 @@ public final class StateVerifier {
     GroupView view = client.observeGroup(group);
     DigestReport marker = appendMarker(view);
     Map<MemberName, DigestReport> reports = new TreeMap<>();
+    List<MemberDigest> witnesses = new ArrayList<>();
     for (Seat seat : view.getSeats()) {
       if (seat.kind() == MemberKind.DATA) {
         reports.put(seat.name(), marker);
+      } else {
+        witnesses.add(
+            new MemberDigest(
+                seat.name(), requestDigest(view.getObservation(seat.name()), marker.index())));
       }
     }
     Poller poller = pollers.get();
@@ -67,7 +77,8 @@ public final class StateVerifier {
     }
     List<MemberDigest> members = new ArrayList<>();
     reports.forEach((name, report) -> members.add(new MemberDigest(name, report)));
-    return new GroupDigests(group, compareReports(reports.values()), marker.index(), members);
+    return new GroupDigests(
+        group, compareReports(reports.values(), witnesses), marker.index(), members, witnesses);
   }
 
   private DigestReport appendMarker(GroupView view) {
@@ -93,7 +104,8 @@ public final class StateVerifier {
     return client.getGateway().requestDigest(target.name(), target.address(), index);
   }
 
-  private static Verdict compareReports(Collection<DigestReport> reports) {
+  private static Verdict compareReports(
+      Collection<DigestReport> reports, List<MemberDigest> witnesses) {
     List<String> digests =
         reports.stream()
             .filter(report -> report.state() == State.COMPUTED)
@@ -102,6 +114,9 @@ public final class StateVerifier {
     if (digests.stream().distinct().count() > 1) {
       return Verdict.DIFFERENT;
     }
-    return digests.size() == reports.size() ? Verdict.IDENTICAL : Verdict.INCOMPLETE;
+    return Stream.concat(reports.stream(), witnesses.stream().map(MemberDigest::report))
+            .allMatch(DigestReport::filesVerified)
+        ? Verdict.IDENTICAL
+        : Verdict.INCOMPLETE;
   }
 }

@@ -73,9 +73,11 @@ public record ChunkedValue(int slot, long id, int length) {
     return RowKeys.forChunk(slot, id, index);
   }
 
-  /** Returns the rows that {@link #readChunk} reads. */
-  List<RowRange> listChunkRanges() {
-    return List.of(getChunkRange(), withSlot(SlotTag.ABSENT).getChunkRange());
+  /** Returns the rows that {@link #writeRange} reads. */
+  List<RowRange> listChunkRanges(int offset, int byteCount) {
+    return List.of(
+        getChunkRange(offset, byteCount),
+        withSlot(SlotTag.ABSENT).getChunkRange(offset, byteCount));
   }
 
   /** Looks a chunk up under its key, and then under that of the {@link LegacyFormat}. */
@@ -84,8 +86,9 @@ public record ChunkedValue(int slot, long id, int length) {
     return chunk != null ? chunk : lookup.apply(RowKeys.forChunk(SlotTag.ABSENT, id, index));
   }
 
-  private RowRange getChunkRange() {
-    return new RowRange(getChunkKey(0), getChunkKey(getChunkCount()));
+  private RowRange getChunkRange(int offset, int byteCount) {
+    return new RowRange(
+        getChunkKey(offset / CHUNK_BYTES), getChunkKey(countChunks(offset + byteCount)));
   }
 
   /** Appends {@code byteCount} bytes from {@code offset} on to {@code out}, a chunk at a time. */

@@ -277,6 +277,11 @@ public class KeyspaceReader {
             && resources.tryReserve(bytes + HEADROOM_BYTES));
   }
 
+  /** See {@link io.rejoindb.records.store.RowOverlay#tryCountCopy}. */
+  boolean tryCountCopy(RowKey key, int length) {
+    return false;
+  }
+
   /** Returns whether an aggregate whose elements have {@code aggregateBytes} may hold another. */
   final boolean canInlineElement(long aggregateBytes) {
     // Streaming the rest of a small aggregate would take more memory than its elements do.

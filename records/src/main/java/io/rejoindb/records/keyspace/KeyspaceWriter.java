@@ -63,6 +63,9 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
     timeline = Timeline.read(overlay);
+    if (groupState.settings() == null) {
+      tokens.adoptLongestWindow();
+    }
   }
 
   KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy, OwnershipCache ownershipCache) {
@@ -347,6 +350,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   @Override
   void discardExpired(StoredRecord record) {
     deleteRecord(record);
+  }
+
+  @Override
+  boolean tryCountCopy(RowKey key, int length) {
+    return overlay.tryCountCopy(key, length);
   }
 
   /** The entry's own clock decides what has expired. */

@@ -47,6 +47,10 @@ public final class TokenTable {
   private static final byte KIND_SINGLE = 's';
   private static final byte KIND_RUN = 'r';
 
+  /** Holds the longest window, in milliseconds, of a leader without replicated settings. */
+  private static final RowKey LONGEST_WINDOW_ROW =
+      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'k'));
+
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private TokenPolicy policy;
@@ -62,6 +66,7 @@ public final class TokenTable {
   private @Nullable SequencedMap<RowKey, TokenResult> withheldResults;
 
   private boolean skipsStoredRuns;
+  private boolean hasUnloggedWindow;
 
   TokenTable(
       RowOverlay overlay,
@@ -80,6 +85,20 @@ public final class TokenTable {
       policy =
           new TokenPolicy(
               Duration.ofMillis(settings.tokenWindowMillis()), policy.maxBytesPerWindow());
+    }
+  }
+
+  /**
+   * Extends the configured window to the longest of the earlier leaders, or passes it on to the
+   * later ones with the next entry. It is for a group without replicated settings.
+   */
+  void adoptLongestWindow() {
+    byte[] row = overlay.getValue(LONGEST_WINDOW_ROW);
+    Duration logged =
+        row == null ? TokenPolicy.DEFAULT.window() : Duration.ofMillis(BigEndian.getLong(row, 0));
+    hasUnloggedWindow = policy.window().compareTo(logged) > 0;
+    if (row != null && !hasUnloggedWindow) {
+      policy = new TokenPolicy(logged, policy.maxBytesPerWindow(), policy.minBytesPerWindow());
     }
   }
 
@@ -245,6 +264,12 @@ public final class TokenTable {
 
   /** Adds the pending runs to the log entry, which must be sealed next. */
   void writePendingRows() {
+    if (hasUnloggedWindow) {
+      hasUnloggedWindow = false;
+      overlay.putRow(
+          LONGEST_WINDOW_ROW,
+          ByteBuffer.allocate(Long.BYTES).putLong(policy.window().toMillis()).array());
+    }
     for (TokenStream stream : streamsWithPendingRuns) {
       int length = 0;
       for (NumberedResult pending : stream.pendingRun) {

@@ -76,7 +76,9 @@ public final class ValueReplies {
 
   /** Returns a part of {@code row}, the value at {@code key}. */
   static Reply readRow(KeyspaceReader keyspace, RowKey key, byte[] row, int start, int length) {
-    if (length > MAX_UNSTREAMED_BYTES && !keyspace.canInline(length)) {
+    if (length > MAX_UNSTREAMED_BYTES
+        && !keyspace.canInline(length)
+        && !keyspace.tryCountCopy(key, length)) {
       RowReader rows = keyspace.pinRows(List.of(RowRange.ofRow(key)), length);
       return new Reply.StreamedBulk(
           length,
@@ -90,11 +92,12 @@ public final class ValueReplies {
   }
 
   static Reply readChunks(KeyspaceReader keyspace, ChunkedValue value, int start, int length) {
-    if (keyspace.canInline(length)) {
+    if (keyspace.canInline(length)
+        || keyspace.tryCountCopy(value.getChunkKey(start / ChunkedValue.CHUNK_BYTES), length)) {
       keyspace.countReadBytes(length);
       return Reply.bulk(value.readRange(keyspace.getRows(), start, length));
     }
-    RowReader rows = keyspace.pinRows(value.listChunkRanges(), length);
+    RowReader rows = keyspace.pinRows(value.listChunkRanges(start, length), length);
     return new Reply.StreamedBulk(
         length, (out, offset, count) -> value.writeRange(rows, out, start + offset, count));
   }

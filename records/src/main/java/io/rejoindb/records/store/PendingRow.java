@@ -20,6 +20,9 @@ final class PendingRow {
   /** The number of the transaction that has the next change to the same row. */
   long replacingTransactionNumber = NO_TRANSACTION;
 
+  private long copyingTransactionNumber = NO_TRANSACTION;
+  private int copiedBytes;
+
   PendingRow(RowChange change, long ordinal, long transactionNumber) {
     this.change = change;
     this.ordinal = ordinal;
@@ -41,6 +44,19 @@ final class PendingRow {
   void discardChange() {
     change = DISCARDED;
     replaced = null;
+  }
+
+  /** See {@link RowOverlay#tryCountCopy}. */
+  boolean tryCountCopy(long readerTransactionNumber, int length) {
+    if (copyingTransactionNumber != readerTransactionNumber) {
+      copyingTransactionNumber = readerTransactionNumber;
+      copiedBytes = 0;
+    }
+    if (length > sizeBytes / 2 - copiedBytes) {
+      return false;
+    }
+    copiedBytes += length;
+    return true;
   }
 
   boolean isDiscarded() {

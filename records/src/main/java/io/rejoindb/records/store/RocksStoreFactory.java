@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -143,23 +145,46 @@ public final class RocksStoreFactory implements StateStore.Factory {
   @Override
   public AppliedState verifyExcept(Disk disk, String directory, Predicate<String> isExcluded)
       throws IOException {
-    RocksDB.loadLibrary();
     if (!hasDatabase(disk, directory)) {
       return AppliedState.EMPTY;
     }
-    String path = ((LocalDisk) disk).resolve(directory).toString();
-    try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
-        RocksDB database = RocksDB.openReadOnly(options.getOptions(), path);
-        ReadOptions readOptions = new ReadOptions()) {
-      for (String liveFile : database.getLiveFiles(false).files) {
-        String name = liveFile.substring(liveFile.lastIndexOf('/') + 1);
-        if (!isExcluded.test(name)) {
-          verifyFile(disk, Disk.join(directory, name));
-        }
-      }
+    return readDatabase(
+        (LocalDisk) disk,
+        directory,
+        database -> {
+          for (String name : LiveFiles.listNames(database)) {
+            if (!isExcluded.test(name)) {
+              verifyFile(disk, Disk.join(directory, name));
+            }
+          }
+          return readAppliedState(database);
+        });
+  }
+
+  @Override
+  public @Nullable AppliedState checkBeforeOpen(Disk disk, String directory) throws IOException {
+    if (!hasDatabase(disk, directory)) {
+      return null;
+    }
+    return readDatabase(
+            (LocalDisk) disk,
+            directory,
+            database -> {
+              LiveFiles.checkSizes(database);
+              Set<String> liveNames = Set.copyOf(LiveFiles.listNames(database));
+              return disk.list(directory).stream()
+                      .filter(LiveFiles::isDataFile)
+                      .allMatch(liveNames::contains)
+                  ? Optional.<AppliedState>empty()
+                  : Optional.of(readAppliedState(database));
+            })
+        .orElse(null);
+  }
+
+  private static AppliedState readAppliedState(RocksDB database)
+      throws IOException, RocksDBException {
+    try (ReadOptions readOptions = new ReadOptions()) {
       return AppliedStateRow.read(database, readOptions).state();
-    } catch (RocksDBException failure) {
-      throw RocksFailures.translate(failure);
     }
   }
 
@@ -179,11 +204,22 @@ public final class RocksStoreFactory implements StateStore.Factory {
   /** Returns a row of the closed store in {@code directory}, which it does not modify. */
   public static byte @Nullable [] readRow(LocalDisk disk, String directory, RowKey key)
       throws IOException {
+    return readDatabase(disk, directory, database -> Optional.ofNullable(database.get(key.bytes())))
+        .orElse(null);
+  }
+
+  private interface DatabaseReader<T> {
+    T readResult(RocksDB database) throws IOException, RocksDBException;
+  }
+
+  /** Opens the closed store in {@code directory} read-only for {@code reader}. */
+  private static <T> T readDatabase(LocalDisk disk, String directory, DatabaseReader<T> reader)
+      throws IOException {
     RocksDB.loadLibrary();
     try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
         RocksDB database =
             RocksDB.openReadOnly(options.getOptions(), disk.resolve(directory).toString())) {
-      return database.get(key.bytes());
+      return reader.readResult(database);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }
@@ -218,7 +254,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
     if (names.contains("CURRENT")) {
       return true;
     }
-    if (names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+    if (names.stream().anyMatch(LiveFiles::isDataFile)) {
       throw new CorruptDataException("record store: " + directory + "/CURRENT is missing");
     }
     return false;

@@ -1,5 +1,7 @@
 package io.rejoindb.records.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.GroupFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -100,6 +102,16 @@ public final class RowOverlay implements RowReader {
     return copy.openEntry.isEmpty() ? copy.store : copy;
   }
 
+  /**
+   * Returns whether a reply should copy {@code length} bytes of the row at {@code key} instead of
+   * pinning it, and counts them if so. A pin keeps a whole pending row in memory, but later parts
+   * share it, so a transaction copies at most half of each change.
+   */
+  public boolean tryCountCopy(RowKey key, int length) {
+    PendingRow row = index.findRow(key);
+    return row != null && row.tryCountCopy(transactionNumber, length);
+  }
+
   public void putRow(RowKey key, byte[] value) {
     addChange(RowChange.put(key, value));
   }
@@ -141,14 +153,15 @@ public final class RowOverlay implements RowReader {
         rowIndex >= 0 && openEntry.get(rowIndex).ordinal >= savepoint;
         rowIndex--) {
       PendingRow row = openEntry.get(rowIndex);
+      if (row.change.isRange() && row.change.key().bytes()[0] == RowFamily.FIELD.getPrefix()) {
+        discardCoveredRows(row, enclosingSavepoint);
+      }
       for (PendingRow replaced;
           (replaced = row.replaced) != null
               && replaced.ordinal >= enclosingSavepoint
               && replaced.isIntermediate(); ) {
         row.replaced = replaced.replaced;
-        openBytes -= replaced.getSizeBytes();
-        replaced.discardChange();
-        discardedCount++;
+        discardRow(replaced);
       }
     }
     if (discardedCount > openEntry.size() / 2) {
@@ -208,6 +221,27 @@ public final class RowOverlay implements RowReader {
         removeRow(row);
       }
     }
+  }
+
+  /** Discards the changes from {@code savepoint} on that {@code deletion} has made unreachable. */
+  private void discardCoveredRows(PendingRow deletion, long savepoint) {
+    RowRange range =
+        new RowRange(deletion.change.key(), new RowKey(requireNonNull(deletion.change.operand())));
+    for (PendingRow row : streamRows(range, ScanOrder.ASCENDING).toList()) {
+      if (row.ordinal >= savepoint
+          && row.ordinal < deletion.ordinal
+          && row.transactionNumber == deletion.transactionNumber
+          && row.replaced == null) {
+        removeRow(row);
+        discardRow(row);
+      }
+    }
+  }
+
+  private void discardRow(PendingRow row) {
+    openBytes -= row.getSizeBytes();
+    row.discardChange();
+    discardedCount++;
   }
 
   private void removeDiscardedRows() {

@@ -3,6 +3,8 @@ package io.rejoindb.records.keyspace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.records.store.RowOverlay;
@@ -10,7 +12,9 @@ import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenTableTest {
   private static final TokenResult RESULT = TokenResult.of(0, 7, Reply.OK);
@@ -76,6 +80,48 @@ class TokenTableTest {
     importResult(1, TokenResult.of(RESULT.slot(), RESULT.fingerprint(), Reply.NULL));
 
     assertThat(tokens.findResults(createToken(1)).getFirst().decodeReply()).isEqualTo(Reply.NULL);
+  }
+
+  @Test
+  void keepsATokenForTheLongerWindowOfAnEarlierLeader() {
+    RowOverlay overlay = keyspace.overlay;
+    History history = History.createInitial(new HistoryId(new UUID(0, 0)));
+    TokenPolicy longPolicy = new TokenPolicy(Duration.ofHours(1), Long.MAX_VALUE);
+    KeyspaceWriter first = new KeyspaceWriter(overlay, history, longPolicy);
+    first.getTokens().addResult(createToken(1), RESULT);
+    first.sealEntry();
+
+    TokenTable next = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT).getTokens();
+    for (int minute = 0; minute < 60; minute++) {
+      next.advanceTime(Duration.ofMinutes(1).toMillis());
+    }
+    assertThat(next.findResults(createToken(1))).hasSize(1);
+
+    next.advanceTime(longPolicy.window().toMillis());
+    assertThat(next.findResults(createToken(1))).isEmpty();
+  }
+
+  /**
+   * The first writer stands for an earlier build with a window of an hour, which logs no window.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.1.0 does not tell its window",
+      withExceptions = AssertionError.class)
+  void keepsATokenForTheLongerWindowOfAnEarlierBuild() {
+    addResult(1);
+    keyspace.sealEntry();
+
+    TokenPolicy policy = TokenPolicy.createUnreplicated(Duration.ofMinutes(10));
+    KeyspaceWriter next =
+        new KeyspaceWriter(
+            keyspace.overlay, History.createInitial(new HistoryId(new UUID(0, 0))), policy);
+    for (int minute = 0; minute < 59; minute++) {
+      next.getMetadata().tokenGenerationBytes += policy.minBytesPerWindow();
+      next.getTokens().advanceTime(Duration.ofMinutes(1).toMillis());
+    }
+
+    assertThat(next.getTokens().findResults(createToken(1))).hasSize(1);
   }
 
   private void importResult(long number, TokenResult result) {

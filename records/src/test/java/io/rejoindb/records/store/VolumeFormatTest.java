@@ -65,7 +65,7 @@ class VolumeFormatTest {
     }
   }
 
-  private static Volume openVolume(LocalDisk disk) throws IOException {
+  static Volume openVolume(LocalDisk disk) throws IOException {
     VolumeOwner owner =
         new VolumeOwner(
             new ClusterId(new UUID(0, 0)), new GroupId(0), new MemberName("orders-0-0"));

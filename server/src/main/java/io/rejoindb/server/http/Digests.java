@@ -4,6 +4,7 @@ import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.store.DigestStatus;
+import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -12,14 +13,24 @@ import org.jspecify.annotations.Nullable;
 /** The replica's side of {@code rejoindb verify}. */
 final class Digests {
   private static final long COMMIT_TIMEOUT_SECONDS = 5;
+  private static final String UNVERIFIED_FILES =
+      "its files are corrupt or could not be verified; see its log";
 
   private Digests() {}
 
-  /** Reports the digest at the marker at {@code index}; if that is null, appends a new marker. */
+  /**
+   * Reports the digest at the marker at {@code index}; if that is null, appends a new marker. A
+   * witness, which has no {@code records}, only verifies its files.
+   */
   static DigestReport requestDigest(
       @Nullable RecordService records, MetricSources parts, @Nullable LogIndex index) {
     if (records == null) {
-      throw new IllegalArgumentException("a witness has no records");
+      if (index == null) {
+        throw new IllegalArgumentException("a witness has no records");
+      }
+      return parts.findWitnessStorage().map(ThreadedWitnessStorage::verifyFiles).orElse(false)
+          ? DigestReport.ofVerified(index, "its files are intact", 0)
+          : DigestReport.ofUnavailable(index, UNVERIFIED_FILES);
     }
     if (index == null) {
       return records
@@ -32,8 +43,7 @@ final class Digests {
     return switch (records.findDigest(index)) {
       case DigestStatus.Pending _ -> DigestReport.ofPending(index);
       case DigestStatus.Computed(String digest, long rowCount) ->
-          confirmFromFiles(
-              parts, new DigestReport(DigestReport.State.COMPUTED, index, digest, rowCount));
+          confirmFromFiles(parts, DigestReport.ofVerified(index, digest, rowCount));
       case DigestStatus.Unavailable _ ->
           DigestReport.ofUnavailable(
               index, "it has no state at this index: it restarted, was rebuilt or is refused");
@@ -52,7 +62,6 @@ final class Digests {
     }
     return isIntact.join()
         ? computed
-        : DigestReport.ofUnavailable(
-            computed.index(), "its files are corrupt or could not be verified; see its log");
+        : DigestReport.ofUnavailable(computed.index(), UNVERIFIED_FILES);
   }
 }

@@ -5,6 +5,7 @@ import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.server.frontend.FrontendMetrics;
 import io.rejoindb.server.gossip.GossipTraffic;
 import io.rejoindb.server.volume.StorageMetrics;
+import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.server.volume.VolumeVerifier;
 import java.util.Optional;
@@ -34,6 +35,10 @@ public interface MetricSources {
   }
 
   default Optional<VolumeVerifier> findVolumeVerifier() {
+    return Optional.empty();
+  }
+
+  default Optional<ThreadedWitnessStorage> findWitnessStorage() {
     return Optional.empty();
   }
 

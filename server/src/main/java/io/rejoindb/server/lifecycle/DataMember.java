@@ -210,6 +210,7 @@ final class DataMember implements Member {
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
     latestStorage = storage;
+    storage.startScrubbing(node.getConfig().get(Settings.SCRUB_INTERVAL));
     moveHost.attachVolume(disk);
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmth();

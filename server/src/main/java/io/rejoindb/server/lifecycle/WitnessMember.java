@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
@@ -30,7 +31,7 @@ final class WitnessMember implements Member {
   /** Never restarted, also after the volume is reopened. */
   private final Set<GroupId> supersededGroups = ConcurrentHashMap.newKeySet();
 
-  private volatile @Nullable StorageMetrics storageMetrics;
+  private volatile @Nullable ThreadedWitnessStorage latestStorage;
 
   WitnessMember(Node node) {
     this.node = node;
@@ -38,7 +39,12 @@ final class WitnessMember implements Member {
 
   @Override
   public Optional<StorageMetrics> findStorageMetrics() {
-    return Optional.ofNullable(storageMetrics);
+    return findWitnessStorage().map(ThreadedWitnessStorage::getMetrics);
+  }
+
+  @Override
+  public Optional<ThreadedWitnessStorage> findWitnessStorage() {
+    return Optional.ofNullable(latestStorage);
   }
 
   @Override
@@ -56,14 +62,15 @@ final class WitnessMember implements Member {
     List<DurableState> states = groups.stream().map(volume::getState).toList();
     ThreadedWitnessStorage storage =
         new ThreadedWitnessStorage(volume, node.getEventLoop(), new StorageEvents(node, _ -> {}));
-    storageMetrics = storage.getMetrics();
+    latestStorage = storage;
+    storage.startScrubbing(node.getConfig().get(Settings.SCRUB_INTERVAL));
     for (int index = 0; index < groups.size(); index++) {
       new WitnessedGroup(groups.get(index), storage, states.get(index)).start();
     }
     return new OpenVolume() {
       @Override
       public void setDataAside() {
-        // A witness reads its volume only while opening it, and that sets corrupt data aside.
+        // Opening sets corrupt data aside, and later damage is repaired from memory.
       }
 
       @Override

@@ -11,9 +11,11 @@ import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +45,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final ImageDownloader downloader;
   private final ImageServer imageServer;
   private final VolumeVerifier verifier;
+  private final VolumeScrubber scrubber;
 
   /** Odd while an image is being installed. Written on the core's thread only. */
   private final AtomicLong installPhase = new AtomicLong();
@@ -76,6 +79,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.downloader = new ImageDownloader(volume, supervisor, imageConnector);
     this.imageServer = new ImageServer(volume, metrics, supervisor::fail);
     this.verifier = new VolumeVerifier(volume, supervisor);
+    this.scrubber =
+        new VolumeScrubber(
+            supervisor, isCancelled -> volume.scrubFiles(isCancelled, ThreadLocalRandom.current()));
     this.writer =
         new MergingWorker(
             "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace);
@@ -93,6 +99,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   /** Returns the server of this volume's images, which is closed with this storage. */
   public ImageServer getImageServer() {
     return imageServer;
+  }
+
+  /** Verifies the volume in the background, with a pause of {@code interval} between passes. */
+  public void startScrubbing(Duration interval) {
+    scrubber.start(interval);
   }
 
   public VolumeVerifier getVerifier() {
@@ -245,6 +256,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     downloader.close();
     imageServer.close();
     verifier.close();
+    scrubber.close();
     reader.close();
     maintainer.close();
   }

@@ -4,8 +4,10 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.storage.WitnessVolume;
+import io.rejoindb.storage.disk.DiskFullException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,10 @@ public final class ThreadedWitnessStorage implements Closeable {
   private final StorageSupervisor supervisor;
   private final StorageMetrics metrics = new StorageMetrics();
   private final BatchWorker<Save> writer;
+  private final VolumeScrubber scrubber;
+
+  /** Is held to use {@link #volume}. */
+  private final Object volumeLock = new Object();
 
   /**
    * Starts the writer, and takes over {@code volume}.
@@ -30,11 +36,31 @@ public final class ThreadedWitnessStorage implements Closeable {
     this.volume = volume;
     this.supervisor = new StorageSupervisor(listenerExecutor, listener);
     this.writer = new BatchWorker<>("witness-writer", this::writeStates);
+    this.scrubber = new VolumeScrubber(supervisor, _ -> verifyFiles());
   }
 
   /** Returns the port of {@code group}'s core. Its callbacks run on {@code coreExecutor}. */
   public ReplicaStorage forGroup(GroupId group, Executor coreExecutor) {
     return new GroupStorage(group, coreExecutor);
+  }
+
+  /** Verifies the volume in the background, with a pause of {@code interval} between passes. */
+  public void startScrubbing(Duration interval) {
+    scrubber.start(interval);
+  }
+
+  /** Returns whether the files were read and intact, and repairs them if not. Saves wait for it. */
+  public boolean verifyFiles() {
+    synchronized (volumeLock) {
+      try {
+        return !supervisor.isStopped() && volume.verifyAndRepairFiles();
+      } catch (DiskFullException _) {
+        return false;
+      } catch (IOException | RuntimeException failure) {
+        supervisor.fail(failure);
+        return false;
+      }
+    }
   }
 
   public StorageMetrics getMetrics() {
@@ -46,13 +72,21 @@ public final class ThreadedWitnessStorage implements Closeable {
   public void close() throws IOException {
     supervisor.stop();
     writer.close();
-    volume.close();
+    scrubber.close();
+    synchronized (volumeLock) {
+      volume.close();
+    }
   }
 
   private void writeStates(List<Save> saves) {
     Map<GroupId, DurableState> latest = new HashMap<>();
     saves.forEach(save -> latest.put(save.group(), save.state()));
-    StorageSupervisor.Operation write = () -> metrics.measureSync(() -> volume.saveStates(latest));
+    StorageSupervisor.Operation write =
+        () -> {
+          synchronized (volumeLock) {
+            metrics.measureSync(() -> volume.saveStates(latest));
+          }
+        };
     supervisor.run(() -> supervisor.retryWhileDiskFull(write, () -> {}));
     saves.forEach(save -> supervisor.deliver(save.executor(), save.onDurable()));
   }

@@ -1,7 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.status.GroupStatus;
@@ -12,19 +11,15 @@ import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.StreamSupport;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code verify} on a leader whose files are damaged beneath its caches. */
 class VerifyFilesTest {
@@ -34,17 +29,18 @@ class VerifyFilesTest {
   private InProcessCluster cluster;
   private String leader;
 
-  @BeforeEach
-  void cacheAllRecords() throws Exception {
+  private void cacheAllRecords(int witnessCount, String scrubInterval) throws Exception {
     cluster =
         new InProcessCluster(
-            directory, new ClusterLayout("t", 1, 3, 0), Map.of("leaders.balance", false));
+            directory,
+            new ClusterLayout("t", 1, 3, witnessCount),
+            Map.of("leaders.balance", false, "records.scrub_interval", scrubInterval));
     cluster.initialize();
     cluster.execute("SET order shipped");
     for (String name : new String[] {"t-0-0", "t-0-1", "t-0-2"}) {
       cluster.getRun(name).stop(); // Flushes its store.
     }
-    cluster.startAll();
+    List.of("t-0-0", "t-0-1", "t-0-2").forEach(cluster::start);
     leader = cluster.awaitGroup(GroupStatus::healthy).leader().value();
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
     assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
@@ -57,14 +53,9 @@ class VerifyFilesTest {
 
   @ParameterizedTest
   @CsvSource({"store, *.sst", "store, MANIFEST-*", "store, CURRENT", "log, *.log"})
-  void findsTheDamageAndTheMemberIsRebuilt(String parent, String glob) throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(cluster.getVolume(leader).resolve("data-1/" + parent), glob)) {
-      invertByte(
-          StreamSupport.stream(files.spliterator(), false)
-              .min(Comparator.naturalOrder())
-              .orElseThrow());
-    }
+  void findsTheDamageAndTheMemberIsRebuilt(String parent, String glob) throws Exception {
+    cacheAllRecords(0, "24h");
+    damageFirstFile(leader, parent, glob);
 
     assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.INCOMPLETE);
 
@@ -74,7 +65,8 @@ class VerifyFilesTest {
   }
 
   @Test
-  void repairsAnIdentityCopy() throws IOException {
+  void repairsAnIdentityCopy() throws Exception {
+    cacheAllRecords(0, "24h");
     Path volume = cluster.getVolume(leader);
     invertByte(volume.resolve("identity-a"));
 
@@ -83,19 +75,35 @@ class VerifyFilesTest {
     assertThat(volume.resolve("identity-a")).hasSameBinaryContentAs(volume.resolve("identity-b"));
   }
 
-  /** A compaction may read a table file at any time, but an open store never reads CURRENT. */
   @Test
-  @ExpectedToFail(
-      value = "Only verify reads idle files",
-      withExceptions = ConditionTimeoutException.class)
-  void findsDamageWithoutVerify() throws IOException {
-    invertByte(cluster.getVolume(leader).resolve("data-1/store/CURRENT"));
+  void reportsAndRepairsTheDamagedLogOfAWitness() throws Exception {
+    cacheAllRecords(1, "24h");
+    damageFirstFile("t-witness-0", "log", "*.log");
 
-    await()
-        .atMost(Duration.ofSeconds(3))
-        .untilAsserted(() ->
-            assertThat(List.copyOf(cluster.getRun(leader).logLines()))
-                .anyMatch(line -> line.contains("event=" + LifecycleEvent.VOLUME_CORRUPT)));
+    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.INCOMPLETE);
+    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"store, *.sst", "store, CURRENT", "log, *.log"})
+  void findsDamageWithoutVerify(String parent, String glob) throws Exception {
+    cacheAllRecords(0, "1s");
+
+    damageFirstFile(leader, parent, glob);
+
+    cluster.getRun(leader).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+    cluster.awaitGroup(GroupStatus::healthy);
+    assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  private void damageFirstFile(String member, String parent, String glob) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(cluster.getVolume(member).resolve("data-1/" + parent), glob)) {
+      invertByte(
+          StreamSupport.stream(files.spliterator(), false)
+              .min(Comparator.naturalOrder())
+              .orElseThrow());
+    }
   }
 
   private StateVerifier.Verdict verifyGroup() {

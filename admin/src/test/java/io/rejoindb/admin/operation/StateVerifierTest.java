@@ -1,0 +1,36 @@
+package io.rejoindb.admin.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.protocol.DigestReport;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.consensus.model.GroupId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StateVerifierTest {
+  @TempDir Path directory;
+
+  /** Earlier builds check no files, and their reports lack the field. */
+  @ParameterizedTest
+  @CsvSource({"'', INCOMPLETE", "', \"files_verified\": true', IDENTICAL"})
+  void equalDigestsSufficeOnlyWithVerifiedFiles(String field, StateVerifier.Verdict expected)
+      throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.digestReport =
+        Json.parse(
+            "{\"state\": \"COMPUTED\", \"index\": 7, \"detail\": \"ab\", \"row_count\": 1"
+                + field
+                + "}",
+            DigestReport.class);
+    StateVerifier verifier =
+        new StateVerifier(cluster.client, () -> FakeCluster.createPoller(Duration.ofSeconds(1)));
+
+    assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
+  }
+}
