@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.Comparator;
@@ -25,14 +26,18 @@ final class Admission {
 
   private final Timers timers;
   private final Timing timing;
+  private final PeerTable peers;
   private final ProgressTable followers;
+  private final long termStartTime;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
   private final Set<GenerationId> replacedGenerations = new HashSet<>();
 
-  Admission(Timers timers, ProgressTable followers) {
+  Admission(Timers timers, PeerTable peers, ProgressTable followers) {
     this.timers = timers;
     this.timing = timers.getTiming();
+    this.peers = peers;
     this.followers = followers;
+    this.termStartTime = timers.now();
   }
 
   /** Returns the process that should take {@code seat} now, preferring one on a matching volume. */
@@ -47,7 +52,7 @@ final class Admission {
             progress.getPeer().name().equals(seat.name())
                 && !progress.holds(seat)
                 && progress.isResponsive()
-                && !mayExitAsSuperseded(progress)
+                && !mayExitAsSuperseded(progress, seat)
                 && (!occupied || progress.isCaughtUp()))
         .max(
             Comparator.comparing(
@@ -88,13 +93,27 @@ final class Admission {
     }
   }
 
-  /** Returns whether this leader has replaced the process in entries that it has yet to read. */
-  private boolean mayExitAsSuperseded(Progress progress) {
-    return replacedGenerations.contains(progress.getGeneration())
+  /**
+   * Returns whether a leader may have replaced the process in entries that it has yet to read. Its
+   * admission would then end the holder of {@code seat} as well.
+   */
+  private boolean mayExitAsSuperseded(Progress progress, Seat seat) {
+    return (replacedGenerations.contains(progress.getGeneration())
+            || mayBeReplacedInEarlierTerm(progress, seat))
         && followers
             .getLatestMembership()
             .index()
             .isAfter(progress.getCommitIndex().min(progress.getMatchIndex()));
+  }
+
+  /** A witness reads no earlier memberships, and a seat's first holder has replaced nobody. */
+  private boolean mayBeReplacedInEarlierTerm(Progress progress, Seat seat) {
+    return !seat.isWitness()
+        && seat.generation() != null
+        && seat.generation().number() > 1
+        && !seat.isListedIn(progress.getReport().generations())
+        && !peers.isGone(seat)
+        && peers.getUptime(progress.getPeer()) > timers.now() - termStartTime;
   }
 
   private static ReplicaEvent.Kind classifyVolume(Seat seat, Report report) {

@@ -60,7 +60,7 @@ public final class MembershipPlanner {
     this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.admission = new Admission(timers, followers);
+    this.admission = new Admission(timers, peers, followers);
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
   }

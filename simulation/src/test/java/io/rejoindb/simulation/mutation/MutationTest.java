@@ -79,7 +79,7 @@ class MutationTest {
     "RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK, consensus.recovery.Coordinator, found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, false",
     "RESTART_TWO_DURING_SNAPSHOT, consensus.election.Ballot, && !isCopyingImage.getAsBoolean(), ''",
     "ABANDON_HISTORY_OF_MAJORITY, consensus.rejoin.Fencing, || state.getIdentity().kind() == MemberKind.WITNESS, || (report.forcing() && state.getIdentity().kind() == MemberKind.WITNESS)",
-    "PAUSE_TWINS_IN_TURN, consensus.membership.Admission, && !mayExitAsSuperseded(progress), ''",
+    "PAUSE_TWINS_IN_TURN, consensus.membership.Admission, '&& !mayExitAsSuperseded(progress, seat)', ''",
     "DECLARE_ADDED_MEMBER_LOST, consensus.recovery.LossDeclarations, if (seat == null) { return false;, if (seat == null) { return true;",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",

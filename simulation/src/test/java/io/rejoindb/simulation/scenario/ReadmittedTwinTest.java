@@ -4,15 +4,10 @@ import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import io.rejoindb.simulation.kernel.Violation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadmittedTwinTest {
   @Test
-  @ExpectedToFail(
-      value = "A new leader readmits a generation that its predecessor replaced",
-      withExceptions = Violation.class)
   void oneTwinSurvivesALeaderChange() {
     Environment environment = Environment.create(0, Trace.Output.NONE);
     Script script =
