@@ -12,6 +12,6 @@ if there is no other. `localhost`, an IP address and `--advertise` are taken as 
 
 **Cost.** Such a member stays down until its hosts file or `--listen` is corrected.
 
-**Still open.** Nothing checks that an advertised address accepts connections. A wrong `--advertise` or an inbound firewall rule on a leader [has the same effect](unreachable-member-can-lead.md).
+A wrong `--advertise` or an inbound firewall rule [had the same effect](unreachable-member-can-lead.md).
 
 **Test.** `ListenAddressesTest`.

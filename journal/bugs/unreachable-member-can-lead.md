@@ -1,11 +1,18 @@
-# A member that nobody can dial can lead
+# A member that nobody could dial became the leader
 
 **Found by** reading, while [its loopback case](own-name-resolves-to-loopback.md) was fixed.
 
 **How it shows.** A member with a wrong `--advertise`, or behind an inbound firewall rule, dials its peers, becomes a voter and accepts the leadership. Clients are then redirected to an address that refuses them.
 
-**Cause.** Consensus needs only outbound connections. A leader checks its own address only if that is a host name, and [hands over](zombie-leader-same-dns-name.md) only if it has reached itself before.
+**Cause.** Consensus needs only outbound connections. A leader checked its own address only if that was a host name, and [handed over](zombie-leader-same-dns-name.md) only if it had reached itself before.
 
-**Open.** No fix has been tried. Stop that member.
+**Fix.** A process asks its peers to connect to its advertised address until one has (`AddressConfirmation`), and its report says whether that is still pending. Such a member is neither standby nor handover target.
+If it wins an election, it hands over. A process cannot check this alone: it reaches itself behind a firewall, and fails to without hairpin routing.
 
-**Test.** `SharedNameTest.aMemberThatNobodyCanDialDoesNotBecomeLeader`, expected to fail.
+The rule only ranks members. Where no advertised address is open to the peers, a plain refusal would end all handovers.
+
+**Limits.** Only the peer port is checked, since peers may be barred from the client port. A firewall rule that is added after the first success goes unnoticed: repeated checks would time out on a saturated machine, and move leaders.
+
+**Cost.** One more handshake with each peer at a start. Peer protocol 3 gains a frame, a connection purpose and a field of the report.
+
+**Test.** `SharedNameTest.aMemberThatNobodyCanDialDoesNotBecomeLeader`. The other test of that class had relied on this bug to make its leader, and now confirms the address first.

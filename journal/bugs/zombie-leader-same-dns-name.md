@@ -19,8 +19,11 @@ A second test broke that with a name that leads to a host without a route, or to
 Having followers tell the old process about the new one would be quicker, but finds nothing if all five names move at once. Dialing only after the DNS answer changes misses a name
 whose IP address is a proxy's.
 
-**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. If the names of the leader and of its standby both lose their records, the two hand over to each other until one resolves again. The fake scheduler still uses no host names.
+A leader and a standby that had both lost their records then handed over to each other, and balancing could return the leadership to such a member. Each process now
+[reports its state](unreachable-member-can-lead.md), and only a member that is reachable takes over.
+
+**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler still uses no host names.
 
 **Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
 
-**Tests.** `SharedNameTest`, `ConsensusNetworkTest.reportsAHostNameThatNoLongerLeadsToTheProcess` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, the removed record or the missing route.
+**Tests.** `SharedNameTest`, `UnreachableLeaderTest`, `ConsensusNetworkTest.reportsAHostNameThatNoLongerLeadsToTheProcess` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, the removed record or the missing route.

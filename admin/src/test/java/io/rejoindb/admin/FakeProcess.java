@@ -112,7 +112,8 @@ public final class FakeProcess {
         false,
         false,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   private static GenerationId createGenerationId() {

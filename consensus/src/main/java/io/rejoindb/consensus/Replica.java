@@ -17,6 +17,7 @@ import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
@@ -221,6 +222,11 @@ public final class Replica {
     if (member.data != null) {
       member.data.setWarm(warm);
     }
+  }
+
+  /** Sets whether clients that are redirected to this process would reach it. */
+  public void setReachability(Reachability reachability) {
+    state.setReachability(reachability);
   }
 
   /** Sets the core thread's recent time in a run queue, divided by its time on a CPU. */

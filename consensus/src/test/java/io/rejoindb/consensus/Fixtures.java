@@ -88,7 +88,8 @@ public final class Fixtures {
         false,
         true,
         false,
-        List.of());
+        List.of(),
+        false);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

@@ -77,6 +77,7 @@ public final class StateCodec {
       out.writeBoolean(report.trustsWitness());
       out.writeBoolean(report.awaitsMembers());
       out.writeList(report.addedMembers(), ValueCodec::writeName);
+      out.writeBoolean(report.addressUnconfirmed());
     }
   }
 
@@ -99,7 +100,8 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of());
+        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
   }
 
   private static void writeOffer(Encoder out, VolumeOffer offer) {

@@ -103,7 +103,7 @@ public final class Handover {
     if (found.isEmpty()) {
       return RequestResult.reject(
           (name == null ? "no other member is" : name + " is not")
-              + " a proven, caught-up data voter");
+              + " a proven, caught-up data voter with a reachable address");
     }
     target = found.get();
     selector.setStandby(target);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.health.LeaderHealth;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
@@ -96,6 +97,10 @@ public final class StandbySelector {
 
   /** Returns why a healthier voter should take over now, or null. */
   @Nullable String findHandoverReason() {
+    if (state.getReachability() == Reachability.UNREACHABLE
+        && listCandidates().stream().anyMatch(StandbySelector::isReachable)) {
+      return "the leader's advertised address does not lead to it";
+    }
     String reason = health.findHandoverReason();
     return reason != null
             && listCandidates().stream().anyMatch(voter -> !health.isDegraded(voter.getPeer()))
@@ -103,8 +108,21 @@ public final class StandbySelector {
         : null;
   }
 
-  /** Returns the voters that could take over now. */
+  /**
+   * Returns the voters that could take over now. Those whose address is unconfirmed count only if
+   * no other member can serve, as in a network where no advertised address is open to the peers.
+   */
   List<Progress> listCandidates() {
+    List<Progress> voters = listCaughtUpVoters();
+    List<Progress> reachableVoters = voters.stream().filter(StandbySelector::isReachable).toList();
+    boolean canServe =
+        state.getReachability() == Reachability.REACHABLE
+            && !state.isLeaving()
+            && !state.isStorageStalled();
+    return canServe || !reachableVoters.isEmpty() ? reachableVoters : voters;
+  }
+
+  private List<Progress> listCaughtUpVoters() {
     return followers.listResponsiveVoters().stream()
         .filter(voter ->
             !voter.isWitness() && voter.isCaughtUp() && voter.getReport().has(Report.Flag.PROVEN))
@@ -202,6 +220,10 @@ public final class StandbySelector {
 
   private Seat getSeat(MemberName name) {
     return requireNonNull(followers.getMembership().findSeat(name));
+  }
+
+  private static boolean isReachable(Progress voter) {
+    return !voter.getReport().addressUnconfirmed();
   }
 
   private static boolean isCold(Progress voter) {

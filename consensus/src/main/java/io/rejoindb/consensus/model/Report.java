@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     protocol 3
  * @param addedMembers the data members that its address file lists beyond the layout; empty before
  *     peer protocol 3
+ * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}; never before peer
+ *     protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -41,7 +43,8 @@ public record Report(
     boolean forcing,
     boolean trustsWitness,
     boolean awaitsMembers,
-    List<MemberName> addedMembers) {
+    List<MemberName> addedMembers,
+    boolean addressUnconfirmed) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

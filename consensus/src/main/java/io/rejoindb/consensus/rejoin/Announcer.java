@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
@@ -117,7 +118,8 @@ public final class Announcer {
         state.isForcing(),
         timing.trustsWitness(),
         state.isAwaitingMembers(),
-        addedMembers.listNames());
+        addedMembers.listNames(),
+        state.getReachability() != Reachability.REACHABLE);
   }
 
   /**
@@ -160,6 +162,7 @@ public final class Announcer {
       return !report.equals(last);
     }
     return !report.flags().equals(last.flags())
+        || report.addressUnconfirmed() != last.addressUnconfirmed()
         || !report.leader().equals(last.leader())
         || !Objects.equals(report.standby(), last.standby())
         || !report.generation().equals(last.generation())

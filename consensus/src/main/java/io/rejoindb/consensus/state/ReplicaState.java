@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -47,6 +48,7 @@ public final class ReplicaState {
   private boolean leaving;
   private boolean storageStalled;
   private boolean awaitingMembers;
+  private Reachability reachability = Reachability.REACHABLE;
 
   public ReplicaState(
       ReplicaIdentity identity,
@@ -225,6 +227,15 @@ public final class ReplicaState {
 
   public void setAwaitingMembers(boolean awaiting) {
     awaitingMembers = awaiting;
+  }
+
+  public Reachability getReachability() {
+    return reachability;
+  }
+
+  public void setReachability(Reachability newReachability) {
+    reachability = newReachability;
+    timers.requestTick();
   }
 
   public void setStorageStalled(boolean stalled) {

@@ -217,7 +217,8 @@ class RecoveryConditionsTest {
             false,
             trustsWitness,
             false,
-            List.of()));
+            List.of(),
+            false));
   }
 
   private static String abbreviateSeat(Seat seat) {

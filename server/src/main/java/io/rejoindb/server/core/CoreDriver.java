@@ -7,6 +7,7 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.PeerListener;
 import java.util.concurrent.TimeUnit;
@@ -107,10 +108,9 @@ final class CoreDriver implements PeerListener {
     runEvent(core -> core.onConnectionRefused(address));
   }
 
-  /** A redirection to this leader may not reach it. */
   @Override
-  public void onAddressLost() {
-    runEvent(core -> core.transferLeadership(null));
+  public void setReachability(Reachability reachability) {
+    runEvent(core -> core.setReachability(reachability));
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.port.StopReason;
-import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.volume.NoLogStorage;
@@ -20,21 +19,18 @@ import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A witness process: one core per group, all on one event loop and one volume. */
 final class WitnessMember implements Member {
   private final Node node;
-
-  /** Never restarted, also after the volume is reopened. */
-  private final Set<GroupId> supersededGroups = ConcurrentHashMap.newKeySet();
+  private final SupersededGroups supersededGroups;
 
   private volatile @Nullable ThreadedWitnessStorage latestStorage;
 
   WitnessMember(Node node) {
     this.node = node;
+    this.supersededGroups = new SupersededGroups(node);
   }
 
   @Override
@@ -49,8 +45,7 @@ final class WitnessMember implements Member {
 
   @Override
   public OpenVolume openVolume(LocalDisk disk) throws IOException {
-    List<GroupId> groups =
-        node.getGroups().stream().filter(group -> !supersededGroups.contains(group)).toList();
+    List<GroupId> groups = supersededGroups.listOtherGroups();
     VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), null, node.getName());
     WitnessVolume volume =
         WitnessVolume.open(disk, owner, groups, StorageOptions.DEFAULT, node.getRandom());
@@ -106,7 +101,7 @@ final class WitnessMember implements Member {
 
     private void onCoreStopped(StopReason reason, String detail) {
       switch (reason) {
-        case SUPERSEDED -> markSuperseded(detail);
+        case SUPERSEDED -> supersededGroups.addGroup(group, detail);
         case HISTORY_REPLACED -> {
           node.getEventLog().logEvent(group, LifecycleEvent.HISTORY_REPLACED, detail);
           DurableState emptyState =
@@ -119,16 +114,11 @@ final class WitnessMember implements Member {
           node.getEventLog().logEvent(group, LifecycleEvent.VOLUME_REFUSED, detail);
           node.getCoreHost()
               .startRefusedCore(
-                  group, MemberKind.WITNESS, null, (_, cause) -> markSuperseded(cause));
+                  group,
+                  MemberKind.WITNESS,
+                  null,
+                  (_, cause) -> supersededGroups.addGroup(group, cause));
         }
-      }
-    }
-
-    private void markSuperseded(String detail) {
-      node.getEventLog().logEvent(group, LifecycleEvent.SUPERSEDED, detail);
-      supersededGroups.add(group);
-      if (supersededGroups.size() == node.getGroups().size()) {
-        node.getSignals().raiseExit(ExitCode.SUPERSEDED, "superseded in all of its groups");
       }
     }
   }

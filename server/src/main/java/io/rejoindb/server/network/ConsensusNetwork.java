@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.server.transport.HandshakeException;
 import io.rejoindb.server.transport.PeerConnector;
 import io.rejoindb.server.transport.PeerTransport;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class ConsensusNetwork {
   private final AddressSources addressSources;
   private final Dialer dialer;
   private final OwnAddressMonitor ownAddressMonitor;
+  private final AddressConfirmation addressConfirmation;
   private final ClusterLayout layout;
   private final Consumer<String> problemLog;
   private final ReusingAllocator allocator = new ReusingAllocator();
@@ -55,6 +58,7 @@ public final class ConsensusNetwork {
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
   private @Nullable LayoutGate layoutGate;
+  private Reachability reachability = Reachability.UNCONFIRMED;
   private int nextCoreNumber;
   private boolean refreshPending;
 
@@ -75,7 +79,9 @@ public final class ConsensusNetwork {
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
     this.ownAddressMonitor =
         new OwnAddressMonitor(
-            transport, channel -> addChannel(channel, null), this::reportAddressLost);
+            transport, channel -> addChannel(channel, null), this::publishReachability);
+    this.addressConfirmation =
+        new AddressConfirmation(transport, this::publishReachability, problemLog);
     this.layout = layout;
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
@@ -85,7 +91,13 @@ public final class ConsensusNetwork {
         this::checkLinks, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     long ownAddressMillis = OwnAddressMonitor.CHECK_INTERVAL_MILLIS;
     eventLoop.scheduleWithFixedDelay(
-        this::checkOwnAddress, ownAddressMillis, ownAddressMillis, TimeUnit.MILLISECONDS);
+        () -> {
+          addressConfirmation.repeatRequests(links.values());
+          checkOwnAddress();
+        },
+        ownAddressMillis,
+        ownAddressMillis,
+        TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -108,6 +120,7 @@ public final class ConsensusNetwork {
   /** Connects a core to its peers. */
   public void attachCore(CoreEndpoint endpoint) {
     endpoints.put(endpoint.getCore().number(), endpoint);
+    endpoint.getListener().setReachability(reachability);
     publishCores();
     links.values().forEach(link -> endpoint.updateRoutes(link, false));
   }
@@ -133,6 +146,18 @@ public final class ConsensusNetwork {
         dialer.setTargets(targets);
       });
     }
+  }
+
+  /** Returns the groups of each other responsive process of this name, by its instance id. */
+  public Map<UUID, Set<GroupId>> listTwinGroups() {
+    return links.values().stream()
+        .filter(
+            link -> link.getRemote().name().equals(transport.getSelf().name()) && !link.isStalled())
+        .collect(
+            Collectors.toMap(
+                link -> link.getRemote().instanceId(),
+                link ->
+                    link.getCores().stream().map(HostedCore::group).collect(Collectors.toSet())));
   }
 
   /**
@@ -191,17 +216,28 @@ public final class ConsensusNetwork {
   }
 
   private void checkOwnAddress() {
-    ProcessInfo self = transport.getSelf();
-    if (hasDeliveringLink(new MemberAddress(self.name(), self.address()))) {
-      reportAddressLost();
-    } else if (!endpoints.isEmpty()) {
+    publishReachability();
+    if (!isOwnAddressShared() && !endpoints.isEmpty()) {
       ownAddressMonitor.checkOwnAddress(
           links.values().stream().map(link -> link.getRemote().address()).toList());
     }
   }
 
-  private void reportAddressLost() {
-    List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.getListener().onAddressLost());
+  private boolean isOwnAddressShared() {
+    ProcessInfo self = transport.getSelf();
+    return hasDeliveringLink(new MemberAddress(self.name(), self.address()));
+  }
+
+  private void publishReachability() {
+    Reachability current =
+        isOwnAddressShared() || ownAddressMonitor.isLost()
+            ? Reachability.UNREACHABLE
+            : addressConfirmation.getReachability();
+    if (current != reachability) {
+      reachability = current;
+      List.copyOf(endpoints.values())
+          .forEach(endpoint -> endpoint.getListener().setReachability(current));
+    }
   }
 
   /**
@@ -254,6 +290,7 @@ public final class ConsensusNetwork {
     channel.pipeline().addLast(new FrameHandler(link, monitor));
     link.addChannel(channel, monitor, dialedAddress);
     link.sendCoreList(coreList);
+    addressConfirmation.requestCheck(link);
     // A channel can close within a core's call to send; the core must not be called back there.
     channel
         .closeFuture()
@@ -269,6 +306,7 @@ public final class ConsensusNetwork {
     }
     // Dialing at once tells a dead process, whose address refuses, from a broken connection.
     links.remove(link.getRemote().instanceId());
+    publishReachability();
     for (MemberAddress target : link.getTargets()) {
       addressSources.learnAddress(target);
       if (link.getAgeNanos() >= MIN_STABLE_LINK_NANOS) {
@@ -296,6 +334,7 @@ public final class ConsensusNetwork {
       }
       case Frame.Ping _ -> link.sendFrame(channel, new Frame.Pong());
       case Frame.Pong _ -> {}
+      case Frame.AddressCheckRequest _ -> addressConfirmation.checkPeerAddress(link.getRemote());
       case Frame.AddressList list -> {
         list.addresses().forEach(addressSources::learnAddress);
         refreshAddresses();

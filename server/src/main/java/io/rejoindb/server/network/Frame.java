@@ -22,6 +22,9 @@ sealed interface Frame {
   /** Confirms that the sender receives on this connection. */
   record Pong() implements Frame {}
 
+  /** Asks for a connection to the sender's advertised address, to check that address. */
+  record AddressCheckRequest() implements Frame {}
+
   /** A message from one of the sender's cores to one of the receiver's. */
   record CoreMessage(int senderNumber, int recipientNumber, Envelope envelope) implements Frame {}
 }

@@ -22,6 +22,7 @@ final class FrameCodec {
   private static final byte CORE_MESSAGE = 2;
   private static final byte PING = 3;
   private static final byte PONG = 4;
+  private static final byte ADDRESS_CHECK_REQUEST = 5;
 
   private FrameCodec() {}
 
@@ -31,6 +32,7 @@ final class FrameCodec {
       case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
       case Frame.CoreList _, Frame.AddressList _ -> PeerProtocol.V1;
       case Frame.Ping _, Frame.Pong _ -> PeerProtocol.V2;
+      case Frame.AddressCheckRequest _ -> PeerProtocol.V3;
     };
   }
 
@@ -53,6 +55,7 @@ final class FrameCodec {
       case Frame.CoreMessage message -> encodeMessage(message, protocol, allocator);
       case Frame.Ping _ -> allocateFrame(allocator, PING, 0);
       case Frame.Pong _ -> allocateFrame(allocator, PONG, 0);
+      case Frame.AddressCheckRequest _ -> allocateFrame(allocator, ADDRESS_CHECK_REQUEST, 0);
       case Frame.CoreList list -> {
         ByteBuf output = allocateFrame(allocator, CORE_LIST, 0).writeLong(list.version());
         for (HostedCore core : list.cores()) {
@@ -87,6 +90,7 @@ final class FrameCodec {
       case ADDRESS_LIST -> new Frame.AddressList(readList(input, FrameCodec::readMemberAddress));
       case PING -> new Frame.Ping();
       case PONG -> new Frame.Pong();
+      case ADDRESS_CHECK_REQUEST -> new Frame.AddressCheckRequest();
       default -> throw new IllegalArgumentException("unknown frame type " + type);
     };
   }

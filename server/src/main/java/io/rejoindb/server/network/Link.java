@@ -66,6 +66,10 @@ final class Link {
     return remote;
   }
 
+  boolean supports(Frame frame) {
+    return protocol.isAtLeast(FrameCodec.getFirstProtocol(frame));
+  }
+
   long getAgeNanos() {
     return System.nanoTime() - creationNanos;
   }
@@ -188,7 +192,7 @@ final class Link {
     Connection connection = connections.getFirst();
     connection.monitor().recordSentFrame();
     Channel channel = connection.channel();
-    if (channel.isWritable() && protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
+    if (channel.isWritable() && supports(frame)) {
       FrameSlicer.writeFrame(channel, FrameCodec.encode(frame, protocol, channel.alloc()));
       flushPending = true;
     }
@@ -213,7 +217,7 @@ final class Link {
 
   /** Sends a small frame at once, even if the queue is full, unless the peer predates it. */
   void sendFrame(Channel channel, Frame frame) {
-    if (protocol.isAtLeast(FrameCodec.getFirstProtocol(frame))) {
+    if (supports(frame)) {
       channel.writeAndFlush(
           FrameCodec.encode(frame, protocol, channel.alloc()), channel.voidPromise());
     }

@@ -7,7 +7,6 @@ import io.rejoindb.server.transport.HandshakeException;
 import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
-import io.rejoindb.server.transport.Rejection;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.util.List;
@@ -26,7 +25,7 @@ final class OwnAddressMonitor {
 
   private final PeerTransport transport;
   private final Consumer<Channel> onConnected;
-  private final Runnable onLost;
+  private final Runnable onChecked;
   private boolean isChecking;
 
   /** Without it a failure shows nothing: some networks never lead a process to itself. */
@@ -34,10 +33,15 @@ final class OwnAddressMonitor {
 
   private int failureCount;
 
-  OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected, Runnable onLost) {
+  OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected, Runnable onChecked) {
     this.transport = transport;
     this.onConnected = onConnected;
-    this.onLost = onLost;
+    this.onChecked = onChecked;
+  }
+
+  /** Returns whether the name, which once led to this process, leads to none of this member. */
+  boolean isLost() {
+    return failureCount >= LOST_FAILURE_COUNT;
   }
 
   /**
@@ -66,9 +70,7 @@ final class OwnAddressMonitor {
           if (failure == null) {
             onConnected.accept(channel);
           }
-          hasReachedItself |=
-              failure instanceof HandshakeException rejected
-                  && rejected.getRejection() == Rejection.SAME_PROCESS;
+          hasReachedItself |= PeerTransport.isSameProcess(failure);
           return isUnreachable(failure);
         });
     transport.connect(Purpose.CONSENSUS, self.name(), self.address(), connection);
@@ -96,9 +98,7 @@ final class OwnAddressMonitor {
   private void finishCheck(boolean hasFailed) {
     isChecking = false;
     failureCount = hasFailed && hasReachedItself ? failureCount + 1 : 0;
-    if (failureCount >= LOST_FAILURE_COUNT) {
-      onLost.run();
-    }
+    onChecked.run();
   }
 
   private static boolean hasHostName(Address address) {

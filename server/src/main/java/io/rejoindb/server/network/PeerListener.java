@@ -3,6 +3,7 @@ package io.rejoindb.server.network;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 
 /** The network events of one core; see the methods of the same names in {@code Replica}. */
 public interface PeerListener {
@@ -12,8 +13,7 @@ public interface PeerListener {
 
   void onConnectionRefused(Address address);
 
-  /** Repeats while this process's advertised address may lead to another process, or to none. */
-  default void onAddressLost() {}
+  default void setReachability(Reachability reachability) {}
 
   void onMessage(Peer sender, Envelope envelope);
 }

@@ -19,6 +19,7 @@ public enum LifecycleEvent {
   VOLUME_FAILED,
   HISTORY_REPLACED,
   SUPERSEDED,
+  SUCCESSOR_GONE,
   /** A step of a move, or of a new history's confirmation of its slots. */
   SLOTS_CHANGED,
   /** A connection attempt failed for a cause that an operator may need to fix. */

@@ -67,6 +67,12 @@ public final class PeerTransport implements PeerConnector {
     return channel.attr(Handshake.RESULT).get().connectionId();
   }
 
+  /** Returns whether {@code failure} is that of a connection which led back to its dialer. */
+  public static boolean isSameProcess(@Nullable Throwable failure) {
+    return failure instanceof HandshakeException rejected
+        && rejected.getRejection() == Rejection.SAME_PROCESS;
+  }
+
   /** Makes an authenticated {@code channel} carry a plain stream of bytes. */
   public static void removeFraming(Channel channel) {
     channel.pipeline().remove(LENGTH_PREPENDER).remove(FrameDecoder.class);
@@ -147,8 +153,11 @@ public final class PeerTransport implements PeerConnector {
         .handleAsync((_, failure) -> failure == null, eventLoop);
   }
 
-  /** Tries one of a name's IP addresses after the other, and reports the last failure. */
-  private void connectInOrder(
+  /**
+   * Tries one of a name's IP addresses after the other. It reports the last failure, unless one has
+   * shown that the name leads to this process.
+   */
+  void connectInOrder(
       Handshake.Request request,
       List<InetAddress> hosts,
       int port,
@@ -179,7 +188,15 @@ public final class PeerTransport implements PeerConnector {
               connection.channel().close();
             }
           } else if (hosts.size() > 1) {
-            connectInOrder(request, hosts.subList(1, hosts.size()), port, result);
+            CompletableFuture<Channel> next = new CompletableFuture<>();
+            next.whenComplete((channel, nextFailure) -> {
+              if (nextFailure != null) {
+                result.completeExceptionally(isSameProcess(failure) ? failure : nextFailure);
+              } else if (!result.complete(channel)) {
+                channel.close();
+              }
+            });
+            connectInOrder(request, hosts.subList(1, hosts.size()), port, next);
           } else {
             result.completeExceptionally(failure);
           }

@@ -18,7 +18,9 @@ public enum Purpose {
    */
   MOVE(256 << 20),
   /** An archiver's requests for committed entries, and their replies. Since version 2. */
-  LOG(256 << 20);
+  LOG(256 << 20),
+  /** Nothing: it shows the acceptor that its advertised address leads to it. Since version 3. */
+  ADDRESS_CHECK(0);
 
   private final int maxFrameLength;
 

@@ -221,7 +221,8 @@ final class GossipCluster implements AutoCloseable {
               false,
               false,
               false,
-              List.of());
+              List.of(),
+              false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

@@ -2,7 +2,6 @@ package io.rejoindb.server.lifecycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
@@ -45,14 +44,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerProcessTest {
   @TempDir Path directory;
@@ -144,10 +141,7 @@ class ServerProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A witness exits only if it is superseded in all groups, and restarts no core",
-      withExceptions = AssertionError.class)
-  void aWitnessThatIsSupersededInOneOfItsGroupsExitsOrRejoins() throws Exception {
+  void aWitnessThatIsSupersededInOneOfItsGroupsRejoinsOnceItsSuccessorIsGone() throws Exception {
     createCluster(2, 3, 1).initialize();
     ClusterConfig config = cluster.getAdmin().getConfig();
     MemberName name = new MemberName("t-witness-0");
@@ -162,17 +156,46 @@ class ServerProcessTest {
     survivor.awaitEvent(LifecycleEvent.SUPERSEDED);
     twin.stop();
     stoppedMembers.forEach(member -> cluster.start(member.value()));
+
+    survivor.awaitEvent(LifecycleEvent.SUCCESSOR_GONE);
+    awaitReady(name, cluster.getAddress(name.value()));
+    assertThat(survivor.exitCode()).isNotDone();
+  }
+
+  @Test
+  void oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll() throws Exception {
+    createCluster(2, 3, 1).initialize();
+    MemberName name = new MemberName("t-witness-0");
+    List<MemberName> stoppedMembers =
+        cluster.getAdmin().getConfig().getLayout().getMembers(new GroupId(1));
+    for (MemberName member : stoppedMembers) {
+      cluster.getRun(member.value()).stop();
+    }
+    cluster.getRun(name.value()).stop();
+    // Group 0 admits the empty volume first, and group 1 prefers the matching one.
+    Address firstAddress = TestAddresses.assignAddress();
+    Run first = cluster.start(name.value(), directory.resolve("twin"), firstAddress);
+    first.awaitEvent(ReplicaEvent.Kind.PROVEN);
+    Run second = cluster.start(name.value());
+    first.awaitEvent(LifecycleEvent.SUPERSEDED);
+    stoppedMembers.forEach(member -> cluster.start(member.value()));
+
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() -> first.exitCode().isDone() || second.exitCode().isDone());
+
+    boolean hasFirstExited = first.exitCode().isDone();
+    assertThat((hasFirstExited ? first : second).awaitExit()).isEqualTo(ExitCode.SUPERSEDED);
+    awaitReady(name, hasFirstExited ? cluster.getAddress(name.value()) : firstAddress);
+  }
+
+  private void awaitReady(MemberName name, Address address) {
     var probe =
         new HttpTransport.Request(Endpoints.READY_PROBE, null, null, InProcessCluster.TIMEOUT);
-    Callable<Boolean> hasExitedOrRejoined =
-        () ->
-            survivor.exitCode().isDone()
-                || new HttpTransport(config)
-                    .send(name, cluster.getAddress(name.value()), probe)
-                    .isOk();
-
-    assertThatNoException()
-        .isThrownBy(() -> await().atMost(Duration.ofSeconds(5)).until(hasExitedOrRejoined));
+    var transport = new HttpTransport(cluster.getAdmin().getConfig());
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() -> transport.send(name, address, probe).isOk());
   }
 
   @Test

@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
@@ -321,6 +322,8 @@ class ConsensusNetworkTest {
     dialer.host.configureAddress(acceptor.host);
     dialer.awaitEvent(new Connected(acceptor.peer));
     acceptor.awaitEvent(new Connected(dialer.peer));
+    // The connections that check the two addresses must not be counted or faulted.
+    await().atMost(30, SECONDS).until(() -> dialer.isReachable && acceptor.isReachable);
   }
 
   private static void sendUntil(TestCore sender, Peer recipient, BooleanSupplier condition) {
@@ -410,6 +413,7 @@ class ConsensusNetworkTest {
     final Peer peer;
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     CoreEndpoint endpoint;
+    volatile boolean isReachable;
 
     TestCore(Host host) {
       this.host = host;
@@ -445,8 +449,11 @@ class ConsensusNetworkTest {
     }
 
     @Override
-    public void onAddressLost() {
-      events.add(new AddressLost());
+    public void setReachability(Reachability reachability) {
+      isReachable = reachability == Reachability.REACHABLE;
+      if (reachability == Reachability.UNREACHABLE) {
+        events.add(new AddressLost());
+      }
     }
 
     @Override
