@@ -97,21 +97,59 @@ public final class HttpTransport {
 
   /** Sends {@code request} to the process {@code name}, whose base port is in {@code address}. */
   public Response send(MemberName name, Address address, Request request) throws IOException {
-    waitForLookup(address.host(), request.timeout());
-    HttpURLConnection connection = openConnection(address, request);
-    try {
-      connection.setRequestProperty(Endpoints.CLUSTER_HEADER, clusterId.toString());
-      connection.setRequestProperty(Endpoints.MEMBER_HEADER, name.value());
-      if (request.password() != null) {
-        connection.setRequestProperty("Authorization", "Bearer " + request.password());
+    List<InetAddress> ips = waitForLookup(address.host(), request.timeout());
+    Duration connectTimeout = request.timeout().dividedBy(ips.size());
+    for (int index = 0; ; index++) {
+      InetAddress ip = ips.size() == 1 ? null : ips.get(index);
+      HttpURLConnection connection = openConnection(address, ip, request);
+      try {
+        connection.setConnectTimeout(Math.toIntExact(Math.max(1, connectTimeout.toMillis())));
+        setHeaders(connection, name, request);
+        if (tryConnect(connection, index == ips.size() - 1)) {
+          return exchangeRequest(connection, request);
+        }
+      } finally {
+        connection.disconnect();
       }
-      if (request.body() != null) {
-        writeBody(connection, request.body().getBytes(UTF_8));
-      }
-      return readResponse(connection);
-    } finally {
-      connection.disconnect();
     }
+  }
+
+  private void setHeaders(HttpURLConnection connection, MemberName name, Request request) {
+    connection.setRequestProperty(Endpoints.CLUSTER_HEADER, clusterId.toString());
+    connection.setRequestProperty(Endpoints.MEMBER_HEADER, name.value());
+    if (request.password() != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + request.password());
+    }
+    if (request.body() != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      // Streaming mode also turns off the automatic repetition of a failed POST.
+      connection.setFixedLengthStreamingMode(request.body().getBytes(UTF_8).length);
+    }
+  }
+
+  /** Returns false if the next IP address should be tried. Nothing has been sent in that case. */
+  private static boolean tryConnect(HttpURLConnection connection, boolean isLastAddress)
+      throws IOException {
+    try {
+      connection.connect();
+      return true;
+    } catch (IOException failure) {
+      if (isLastAddress) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private static Response exchangeRequest(HttpURLConnection connection, Request request)
+      throws IOException {
+    if (request.body() != null) {
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(request.body().getBytes(UTF_8));
+      }
+    }
+    return readResponse(connection);
   }
 
   /** Describes a failure of {@link #send} in a few words. */
@@ -126,9 +164,9 @@ public final class HttpTransport {
   }
 
   /** Fills the JVM's cache, because {@link HttpURLConnection}'s own lookup has no timeout. */
-  private void waitForLookup(String host, Duration timeout) throws IOException {
+  private List<InetAddress> waitForLookup(String host, Duration timeout) throws IOException {
     try {
-      resolver.resolveHostWithoutFallback(host).get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return resolver.resolveHostWithoutFallback(host).get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
       throw new LookupTimeoutException(host);
     } catch (ExecutionException e) {
@@ -139,29 +177,23 @@ public final class HttpTransport {
     }
   }
 
-  private HttpURLConnection openConnection(Address address, Request request) throws IOException {
+  /** With an {@code ip}, connects to that one. TLS still verifies the host of {@code address}. */
+  private HttpURLConnection openConnection(
+      Address address, @Nullable InetAddress ip, Request request) throws IOException {
     String scheme = tlsSocketFactory == null ? "http://" : "https://";
-    Address httpAddress = new Address(address.host(), Ports.getHttpPort(address));
+    String host = ip == null || tlsSocketFactory != null ? address.host() : ip.getHostAddress();
+    Address httpAddress = new Address(host, Ports.getHttpPort(address));
     URI uri = URI.create(scheme + httpAddress + request.pathAndQuery());
     var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection tlsConnection) {
-      tlsConnection.setSSLSocketFactory(requireNonNull(tlsSocketFactory));
+      SSLSocketFactory factory = requireNonNull(tlsSocketFactory);
+      tlsConnection.setSSLSocketFactory(
+          ip == null ? factory : new FixedAddressSocketFactory(factory, ip));
     }
-    connection.setConnectTimeout(Math.toIntExact(request.timeout().toMillis()));
     connection.setReadTimeout(Math.toIntExact(request.timeout().toMillis()));
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Connection", "close");
     return connection;
-  }
-
-  private static void writeBody(HttpURLConnection connection, byte[] body) throws IOException {
-    connection.setRequestProperty("Content-Type", "application/json");
-    connection.setDoOutput(true);
-    // Streaming mode also turns off the automatic repetition of a failed POST.
-    connection.setFixedLengthStreamingMode(body.length);
-    try (OutputStream output = connection.getOutputStream()) {
-      output.write(body);
-    }
   }
 
   private static Response readResponse(HttpURLConnection connection) throws IOException {

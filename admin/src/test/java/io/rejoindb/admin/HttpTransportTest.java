@@ -3,12 +3,15 @@ package io.rejoindb.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
+import com.sun.net.httpserver.HttpServer;
 import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.dns.HostResolver;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +21,33 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpTransportTest {
+  @Test
+  void triesEveryIpAddressOfAName(@TempDir Path directory) throws IOException {
+    InetAddress listeningIp = InetAddress.ofLiteral("127.0.0.1");
+    List<InetAddress> ips = List.of(InetAddress.ofLiteral("127.0.0.2"), listeningIp);
+    HttpServer server = HttpServer.create(new InetSocketAddress(listeningIp, 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try (var resolver = new HostResolver((_, _) -> ips, Duration.ZERO)) {
+      var transport = new HttpTransport(FakeCluster.createHealthy(directory, 1).config, resolver);
+      int httpOffset = Ports.getHttpPort(new Address("db.test", 7000)) - 7000;
+      Address address = new Address("db.test", server.getAddress().getPort() - httpOffset);
+      var request = new HttpTransport.Request("/", null, "{}", Duration.ofSeconds(30));
+
+      assertThat(transport.send(new MemberName("orders-0-0"), address, request))
+          .isEqualTo(new HttpTransport.Response(200, "{}"));
+    } finally {
+      server.stop(0);
+    }
+  }
+
   @Test
   @Timeout(30)
   void timeoutCoversTheDnsLookup(@TempDir Path directory) throws IOException {
