@@ -15,6 +15,7 @@ import io.rejoindb.config.TlsFiles;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,8 +96,11 @@ final class ChangesCommand implements Callable<Integer> {
   }
 
   private RejoinClient createClient(ClusterConfig config) {
-    credentialTexts = readCredentialTexts(config);
-    return ClusterClients.createBuilder(config, addressFile, selectRole(config)).build();
+    List<String> texts = readCredentialTexts(config);
+    RejoinClient created =
+        ClusterClients.createBuilder(config, addressFile, selectRole(config)).build();
+    credentialTexts = texts;
+    return created;
   }
 
   private static AccessRole selectRole(ClusterConfig config) {
@@ -141,6 +145,7 @@ final class ChangesCommand implements Callable<Integer> {
     if (cursorFile != null && !printsCursor) {
       waitForConsumer(output);
     }
+    output.finishOutput();
     saveCursor(output);
   }
 
@@ -172,8 +177,13 @@ final class ChangesCommand implements Callable<Integer> {
         throw failure;
       }
       printFailure(failure);
-      if (!credentialTexts.equals(readCredentialTexts(config))) {
-        replaceClient(config);
+      try {
+        if (!credentialTexts.equals(readCredentialTexts(config))) {
+          replaceClient(config);
+        }
+      } catch (ConfigException | UncheckedIOException invalid) {
+        // The file may be half written. The next timeout reads it again.
+        spec.commandLine().getErr().println("rejoindb: " + invalid.getMessage());
       }
       return List.of();
     }

@@ -264,6 +264,8 @@ class ChangeFeedTest {
         Cli.start(
             "changes", "--config", cluster.getConfig().getFile(), "--cursor-file", cursorFile)) {
       changes.waitForOutput("WRONGPASS");
+      TextFiles.replaceFile(passwordFile, "", TextFiles.OWNER_ONLY);
+      changes.waitForOutput(passwordFile.toString());
       TextFiles.replaceFile(passwordFile, password, TextFiles.OWNER_ONLY);
 
       changes.waitForOutput("paid");

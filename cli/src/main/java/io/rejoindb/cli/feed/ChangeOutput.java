@@ -19,8 +19,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes changes as JSON lines, and tracks the cursor up to which they are delivered: read from a
- * pipe, or synced to a regular file.
+ * Writes changes as JSON lines, and tracks the cursor up to which they are delivered: synced to a
+ * regular file, or read from a pipe before a later read. A buffered reader reads again only when
+ * its consumer has handled the complete lines of the buffer.
  */
 public final class ChangeOutput {
   private static final int FILE_TYPE_MASK = 0170000;
@@ -36,6 +37,11 @@ public final class ChangeOutput {
 
   private final Queue<Checkpoint> undeliveredCheckpoints = new ArrayDeque<>();
   private long writtenBytes;
+  private long readBytes;
+
+  /** The previous value of {@link #readBytes}. */
+  private long handledBytes;
+
   private String lastCursor = "";
 
   /** {@code cursor} continues after the first {@code writtenBytes} of the output. */
@@ -82,13 +88,26 @@ public final class ChangeOutput {
     if (isRegularFile && !undeliveredCheckpoints.isEmpty()) {
       descriptor.sync();
     }
-    long deliveredBytes = Math.max(0, writtenBytes - countUnreadBytes());
+    long currentReadBytes = writtenBytes - countUnreadBytes();
+    if (currentReadBytes > readBytes) {
+      handledBytes = readBytes;
+      readBytes = currentReadBytes;
+    }
+    long deliveredBytes = pipe == null ? writtenBytes : handledBytes;
     String cursor = null;
     while (!undeliveredCheckpoints.isEmpty()
         && undeliveredCheckpoints.element().writtenBytes <= deliveredBytes) {
       cursor = undeliveredCheckpoints.remove().cursor;
     }
     return cursor;
+  }
+
+  /** Ends the output. If the pipe is drained, all lines count as delivered: no read will follow. */
+  public void finishOutput() throws IOException {
+    if (countUnreadBytes() == 0) {
+      readBytes = writtenBytes;
+      handledBytes = writtenBytes;
+    }
   }
 
   public int countUnreadBytes() throws IOException {

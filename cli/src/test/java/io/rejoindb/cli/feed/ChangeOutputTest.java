@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeOutputTest {
   private static final List<FeedTransaction> DELETION =
@@ -32,10 +33,30 @@ class ChangeOutputTest {
 
       assertThat(output.takeDeliveredCursor()).isEqualTo("start");
       assertThat(pipe.readLine()).contains("delete");
+      assertThat(output.takeDeliveredCursor()).as("the line may be in a buffer").isNull();
+      assertThat(pipe.readLine()).contains("delete");
       assertThat(output.takeDeliveredCursor()).isEqualTo("first");
       assertThat(output.takeDeliveredCursor()).isNull();
-      assertThat(pipe.readLine()).contains("delete");
+      output.finishOutput();
       assertThat(output.takeDeliveredCursor()).isEqualTo("second");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A producer cannot see the queue of a consumer that reads ahead",
+      withExceptions = AssertionError.class)
+  void cursorDoesNotPassLinesThatAConsumerHasOnlyQueued(@TempDir Path directory) throws Exception {
+    Path path = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      for (String cursor : List.of("first", "second")) {
+        output.writeChanges(DELETION, cursor);
+        pipe.readLine();
+
+        assertThat(output.takeDeliveredCursor()).isNull();
+      }
     }
   }
 
