@@ -8,6 +8,7 @@
   Marks by log index were rejected: the entries of a recovery lie between two sessions, so a loss of a few entries would have passed. Random terms were rejected because each term skips 2^24 versions.
   A test of this fix broke it with a cursor that had passed only a membership entry, whose index the restored group gave to a write. A batch now also checks that the numbers have no gap, up to the store's last mark.
   It also found that a former leader answered a refresh with the new index and the connection's old mark. A process now keeps the timeline of its last session.
-- **Cost:** group format 5, which needs `finalize-upgrade`, and cursor version 2, which is issued only in that format. Each entry has 24 more bytes, and a session's first entry up to 16 KiB more. Speed was not measured.
-- **Limits:** a mark from more than 1,024 writing sessions ago, or a watermark or cursor from before format 5, gets only the earlier check. An earlier Java client loses its mark until the next refresh if a member that has not led answers a refresh on a connection that had none.
-- **Tests:** `TimelineTest`, `FeedRollbackTest`, `WatermarkTest` and `JavaClientTest.watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten`.
+  The first cursor after a handoff had no mark, and missed the loss of the acquisition. It now has the target's last mark. A mark from over 1,024 writing sessions ago used to pass, and is now refused.
+- **Cost:** a client that was idle for over 1,024 such sessions gets `ROLLEDBACK` without a loss, and a cursor `CURSOREXPIRED`. Also group format 5, which needs `finalize-upgrade`, and cursor version 2, which is issued only in that format. Each entry has 24 more bytes, and a session's first entry up to 16 KiB more. Speed was not measured.
+- **Limits:** a watermark or cursor from before format 5 gets only the earlier check. It has nothing else to compare, and refusing it would stop every running client and consumer at `finalize-upgrade`. An earlier Java client loses its mark until the next refresh if a member that has not led answers a refresh on a connection that had none.
+- **Tests:** `TimelineTest`, whose `cursorWithoutAMarkIsRefusedAfterARollback` is expected to fail, `FeedRecoveryTest`, `FeedRollbackTest`, `WatermarkTest` and `JavaClientTest.watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten`.

@@ -60,6 +60,18 @@ class FeedRecoveryTest {
   }
 
   @Test
+  void firstCursorAfterAHandoffIsInvalidOnceTheTargetHasLostTheAcquisition() {
+    int keptEntryCount = target.replica.log.size();
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    String firstCursor = cluster.readBatch(target, handoffCursor).cursor();
+
+    target.rollBack(keptEntryCount);
+
+    assertCursorIsInvalid(target, firstCursor);
+  }
+
+  @Test
   void streamIsInvalidAtAnAdoptionAndANewOneStartsAfterIt() {
     recoverTarget(emptyEntryCount);
     assertThat(source.claimSlots(SLOTS).accepted()).isTrue();

@@ -1,10 +1,13 @@
 package io.rejoindb.records;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.feed.FeedCursor;
+import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.serving.ServingOptions;
@@ -12,6 +15,7 @@ import io.rejoindb.records.store.GroupState;
 import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The group continues from an earlier log in the same history and term, and outgrows the loss. */
 class TimelineTest {
@@ -43,16 +47,48 @@ class TimelineTest {
   }
 
   @Test
-  void markOfAForgottenWriterPasses() {
-    group.call("INCR a");
+  void markOfAForgottenWriterIsRefused() {
+    String cursor = writeAndRead(cluster.readBatch(group, "NOW").cursor());
     EntryMark mark = getTimeline().last();
-
-    for (int count = 0; count < Timeline.MAX_EARLIER_WRITER_COUNT + 2; count++) {
+    for (int count = 0; count < Timeline.MAX_EARLIER_WRITER_COUNT; count++) {
       writeInNewSession();
       assertThat(getTimeline().contains(mark)).isTrue();
     }
 
+    writeInNewSession();
+
     assertThat(getTimeline().earlierEnds()).hasSize(Timeline.MAX_EARLIER_WRITER_COUNT);
+    assertThat(getTimeline().contains(mark)).isFalse();
+    assertThat(TestConnection.format(cluster.callFeed(group, cursor))).contains("CURSOREXPIRED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cursor from before format 5 has only a term and an index",
+      withExceptions = AssertionError.class)
+  void cursorWithoutAMarkIsRefusedAfterARollback() {
+    int keptEntryCount = group.replica.log.size();
+    String startCursor = cluster.readBatch(group, "NOW").cursor();
+    var lost =
+        (FeedCursor.Stream)
+            FeedCursorCodec.parseCursor(writeAndRead(startCursor).getBytes(US_ASCII));
+    String unmarkedCursor =
+        FeedCursorCodec.formatCursor(
+            new FeedCursor.Stream(
+                lost.group(),
+                lost.streamRevision(),
+                lost.historyId(),
+                lost.position(),
+                EntryMark.NONE,
+                lost.stagingStart(),
+                lost.slots(),
+                null));
+
+    group.rollBack(keptEntryCount);
+    writeInNewSession();
+
+    assertThat(TestConnection.format(cluster.callFeed(group, unmarkedCursor)))
+        .contains("CURSORINVALID");
   }
 
   @Test

@@ -219,7 +219,7 @@ public final class BatchBuilder {
     if (entry.changesStaging()) {
       stagingStart = position;
     }
-    if (entry.mark().isPresent()) {
+    if (entry.mark().number() > mark.number()) {
       mark = entry.mark();
     }
     return true;

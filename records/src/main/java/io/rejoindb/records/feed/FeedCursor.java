@@ -20,7 +20,8 @@ public sealed interface FeedCursor {
    * A position in a stream.
    *
    * @param streamRevision the revision of the group's ownership that starts the stream
-   * @param mark that of the last entry up to {@code position} that the consumer has seen
+   * @param mark that of the last entry up to {@code position} that the consumer has seen, or a
+   *     later one that covers the acquisition to which a handoff has led
    * @param slots those that the group owned at {@code position}
    * @param stagingStart precedes the chunks of every value that a later entry stores
    * @param copy how far the existing records have been copied; null if none remain

@@ -116,6 +116,8 @@ public final class StreamStarts {
     Start start =
         findLatestStart(snapshot, previous -> previous.getEpoch(handoff.slot()) < handoff.epoch());
     GroupSettings settings = GroupState.read(snapshot).settings();
+    // The consumer relies on the acquisition, which follows the cursor's position.
+    EntryMark mark = Timeline.readLastMark(snapshot);
     FeedCursor.Stream cursor =
         start != null
             ? new FeedCursor.Stream(
@@ -123,7 +125,7 @@ public final class StreamStarts {
                 start.getRevision(),
                 start.historyId,
                 start.position,
-                EntryMark.NONE,
+                mark,
                 start.position,
                 SlotSet.EMPTY,
                 null)
@@ -132,7 +134,7 @@ public final class StreamStarts {
                 0,
                 historyId,
                 LogPosition.ZERO,
-                EntryMark.NONE,
+                mark,
                 LogPosition.ZERO,
                 settings == null ? SlotSet.ALL : new SlotSet(settings.ownedSlots()),
                 null);

@@ -36,14 +36,10 @@ public record Timeline(List<EntryMark> earlierEnds, EntryMark last) {
     return KeyspaceMetadata.read(rows).mark;
   }
 
-  /** Returns whether the entry of {@code mark} is in this timeline, or may be too old to tell. */
+  /** Returns whether the entry of {@code mark} is known to be in this timeline. */
   public boolean contains(EntryMark mark) {
     if (!mark.isPresent() || mark.number() > last.number()) {
       return !mark.isPresent();
-    }
-    if (earlierEnds.size() == MAX_EARLIER_WRITER_COUNT
-        && mark.number() <= earlierEnds.getFirst().number()) {
-      return true;
     }
     EntryMark end =
         earlierEnds.stream()
@@ -51,6 +47,13 @@ public record Timeline(List<EntryMark> earlierEnds, EntryMark last) {
             .findFirst()
             .orElse(last);
     return end.writerId() == mark.writerId();
+  }
+
+  /** Returns whether {@code mark} may be from a writer that this timeline no longer lists. */
+  public boolean isTooOld(EntryMark mark) {
+    return earlierEnds.size() == MAX_EARLIER_WRITER_COUNT
+        && mark.number() < earlierEnds.getFirst().number()
+        && !contains(mark);
   }
 
   /** Returns the timeline after an entry of {@code writerId}, whose rows are in {@code overlay}. */

@@ -35,6 +35,11 @@ public record ClientWatermark(HistoryId historyId, int epoch, LogIndex index, En
     if (isReachedBy(history, commitIndex, timeline)) {
       return null;
     }
+    if (history.id().equals(historyId) && timeline.isTooOld(mark)) {
+      return Reply.error(
+          "ROLLEDBACK index %s, which the client saw, is from over %d leaders ago, so a rollback cannot be ruled out"
+              .formatted(index, Timeline.MAX_EARLIER_WRITER_COUNT));
+    }
     String state =
         history.id().equals(historyId) && commitIndex.isAtLeast(index)
             ? "has lost that entry, and has since reached"

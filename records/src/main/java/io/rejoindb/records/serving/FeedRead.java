@@ -83,7 +83,13 @@ final class FeedRead {
   }
 
   private void resumeStream(FeedCursor.Stream cursor, RowView snapshot) {
-    if (!Timeline.read(snapshot).contains(cursor.mark())) {
+    Timeline timeline = Timeline.read(snapshot);
+    if (timeline.isTooOld(cursor.mark())) {
+      throw new CommandException(
+          "CURSOREXPIRED the cursor is from over %d leaders of group %s ago"
+              .formatted(Timeline.MAX_EARLIER_WRITER_COUNT, arguments.group()));
+    }
+    if (!timeline.contains(cursor.mark())) {
       throw createOtherHistoryError();
     }
     BatchBuilder batch = new BatchBuilder(cursor, arguments.copySlot(), memory);
