@@ -12,11 +12,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Finds a position at which each slot is in exactly one stream, although slots may be moving. */
+/**
+ * Finds a position at which each slot is in exactly one stream, although slots may be moving. The
+ * cursors of a round are from different times. They are such a position if the round is one step
+ * after an earlier round, and a later round is one step after it; see {@link FeedStartRound}.
+ */
 final class FeedStarter {
-  /** If three rounds see the same owners and epochs, no slot has moved during the second. */
-  private static final int ROUND_COUNT = 3;
-
   private static final long RETRY_DELAY_MILLIS = 5;
 
   private final Function<Command<ChangeBatch>, CompletableFuture<ChangeBatch>> submitter;
@@ -31,23 +32,28 @@ final class FeedStarter {
 
   FeedPosition findPosition(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<Map<List<Change>, ChangeBatch>> rounds = new ArrayList<>();
-    while (rounds.size() < ROUND_COUNT) {
-      Map<List<Change>, ChangeBatch> round = runRound();
-      if (!round.isEmpty() && (rounds.isEmpty() || round.keySet().equals(rounds.get(0).keySet()))) {
-        rounds.add(round);
-      } else if (System.nanoTime() - deadlineNanos > 0) {
-        throw new NotAppliedException(
-                "the change feed cannot start: slots kept moving for " + timeout, null)
-            .captureStackTrace();
-      } else {
-        rounds.clear();
+    FeedStartRound candidate = null;
+    boolean hasPredecessor = false;
+    while (true) {
+      FeedStartRound next = FeedStartRound.create(runRound().values());
+      if (next != null && candidate != null && next.isOneStepAfter(candidate)) {
+        if (hasPredecessor) {
+          FeedPosition position = new FeedPosition();
+          candidate.listStarts().forEach(position::addStream);
+          return position;
+        }
+        hasPredecessor = true;
+      } else if (next == null || candidate != null) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new NotAppliedException(
+                  "the change feed cannot start: slots kept moving for " + timeout, null)
+              .captureStackTrace();
+        }
+        hasPredecessor &= next == null;
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
+      candidate = next == null ? candidate : next;
     }
-    FeedPosition position = new FeedPosition();
-    rounds.get(1).values().forEach(position::addStream);
-    return position;
   }
 
   /** Returns each group's first batch by its slots; none unless every slot has one owner. */
@@ -57,7 +63,7 @@ final class FeedStarter {
     int slotCount = 0;
     while (coveredSlots.cardinality() < HashSlots.SLOT_COUNT) {
       int previousCount = slotCount;
-      for (CompletableFuture<ChangeBatch> reply : queryGaps(coveredSlots)) {
+      for (CompletableFuture<ChangeBatch> reply : queryGaps(coveredSlots, 2 * starts.size() + 1)) {
         ChangeBatch batch = RejoinClient.waitForResult(reply);
         List<Change> acquires =
             batch.transactions().isEmpty() ? List.of() : batch.transactions().get(0).changes();
@@ -76,10 +82,14 @@ final class FeedStarter {
     return starts;
   }
 
-  /** Asks the owner of the middle of each range that is not covered. */
-  private List<CompletableFuture<ChangeBatch>> queryGaps(BitSet coveredSlots) {
+  /**
+   * Asks the owner of the middle of at most {@code maxCount} ranges that are not covered. One group
+   * may own thousands of them, and each of its replies lists them all.
+   */
+  private List<CompletableFuture<ChangeBatch>> queryGaps(BitSet coveredSlots, int maxCount) {
     List<CompletableFuture<ChangeBatch>> replies = new ArrayList<>();
-    for (int first = coveredSlots.nextClearBit(0); first < HashSlots.SLOT_COUNT; ) {
+    for (int first = coveredSlots.nextClearBit(0);
+        first < HashSlots.SLOT_COUNT && replies.size() < maxCount; ) {
       int end =
           first < coveredSlots.length() ? coveredSlots.nextSetBit(first) : HashSlots.SLOT_COUNT;
       replies.add(

@@ -1,6 +1,7 @@
 package io.rejoindb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
@@ -10,8 +11,8 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts a feed on two scripted groups. Each round asks group 1, and then group 0. */
 class FeedStarterTest {
@@ -25,11 +26,33 @@ class FeedStarterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A start needs three rounds without a change of owner",
-      withExceptions = NotAppliedException.class)
   void findsAPositionWhileOneSlotMovesInEachRound() throws InterruptedException {
     assertThat(createStarter(1).findPosition(TIMEOUT)).isNotNull();
+  }
+
+  @Test
+  void findsNoPositionWhileASlotMayHaveMovedTwiceInEachRound() {
+    assertThatThrownBy(() -> createStarter(2).findPosition(TIMEOUT))
+        .isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
+  void asksEachGroupOnlyAFewTimesIfItsSlotsAreScattered() throws InterruptedException {
+    FeedStarter starter =
+        new FeedStarter(
+            command -> {
+              requestCount++;
+              int group = HashSlots.computeSlot(command.getKey()) % 2;
+              BitSet slots = new BitSet();
+              IntStream.range(0, HashSlots.SLOT_COUNT / 2)
+                  .forEach(index -> slots.set(2 * index + group));
+              return CompletableFuture.completedFuture(createBatch(group, slots, 0));
+            },
+            ChangeFeed.Start.NOW);
+
+    starter.findPosition(TIMEOUT);
+
+    assertThat(requestCount).isLessThan(20);
   }
 
   private FeedStarter createStarter(int movedSlotsPerRound) {
@@ -45,7 +68,11 @@ class FeedStarterTest {
     BitSet slots = new BitSet();
     slots.set(
         group == 0 ? 0 : firstSlotOfGroup1, group == 0 ? firstSlotOfGroup1 : HashSlots.SLOT_COUNT);
-    List<Change> changes = List.of(new Change.Acquire(slots, movedSlotCount));
+    return createBatch(group, slots, movedSlotCount);
+  }
+
+  private static ChangeBatch createBatch(int group, BitSet slots, long epoch) {
+    List<Change> changes = List.of(new Change.Acquire(slots, epoch));
     return new ChangeBatch(
         "cursor",
         group,
