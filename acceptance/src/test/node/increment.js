@@ -1,6 +1,6 @@
 // Usage: node increment.js ioredis|node-redis HOST:PORT...
 // Runs each "INCR key" line of standard input as it arrives, and prints the reply or the error.
-// The settings are those of docs/clients.md.
+// The settings are those of docs/clients.md, unless REJOINDB_SHORT_TIMEOUTS is set.
 import { createInterface } from 'node:readline';
 import { Cluster } from 'ioredis';
 import { createRunner } from './node-redis-runner.js';
@@ -11,13 +11,14 @@ const seeds = addresses
   .map(([host, port]) => ({ host, port: Number(port) }));
 
 function connectIoredis() {
+  const socketTimeout = process.env.REJOINDB_SHORT_TIMEOUTS ? 2000 : 3000;
   const cluster = new Cluster(seeds, {
     slotsRefreshInterval: 1000,
-    redisOptions: { connectTimeout: 500, socketTimeout: 3000 },
+    redisOptions: { connectTimeout: 500, socketTimeout },
   });
   cluster.on('error', () => {});
   // ioredis returns to its seeds only when it reconnects.
-  const timer = setInterval(() => cluster.status === 'ready' && cluster.disconnect(true), 4000);
+  const timer = setInterval(() => cluster.status === 'ready' && cluster.disconnect(true), socketTimeout + 1000);
   cluster.on('refresh', () => timer.refresh());
   return (key) => cluster.incr(key);
 }

@@ -1,9 +1,10 @@
 """Usage: python increment.py HOST:PORT...
 
 Runs each "INCR key" line of standard input through redis-py, and prints the reply or the error.
-The settings are those of docs/clients.md.
+The settings are those of docs/clients.md, unless REJOINDB_SHORT_TIMEOUTS is set.
 """
 
+import os
 import sys
 
 from redis.backoff import ConstantBackoff
@@ -12,8 +13,10 @@ from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
 
 seeds = [ClusterNode(host, int(port)) for host, port in (seed.split(":") for seed in sys.argv[1:])]
-client = RedisCluster(startup_nodes=seeds, dynamic_startup_nodes=False, reinitialize_steps=0, socket_timeout=3,
-                      socket_connect_timeout=0.5, retry=Retry(ConstantBackoff(0.1), 3))
+has_short_timeouts = "REJOINDB_SHORT_TIMEOUTS" in os.environ
+options = {"socket_timeout": 2} if has_short_timeouts else {"socket_timeout": 3, "reinitialize_steps": 0}
+client = RedisCluster(startup_nodes=seeds, dynamic_startup_nodes=False, socket_connect_timeout=0.5,
+                      retry=Retry(ConstantBackoff(0.1), 3), **options)
 
 for line in sys.stdin:
     try:

@@ -19,6 +19,20 @@ enum ClientLibrary {
   NODE_REDIS,
   REDIS_PY;
 
+  /** If it is set, a program gives up on a reply sooner than {@code docs/clients.md} advises. */
+  static final String SHORT_TIMEOUTS_VARIABLE = "REJOINDB_SHORT_TIMEOUTS";
+
+  boolean hasShortTimeouts() {
+    return this == JEDIS || this == IOREDIS || this == REDIS_PY;
+  }
+
+  /** Like {@link #createCommand}, with the timeouts that leave the server the least time. */
+  List<String> createShortTimeoutCommand(List<Address> seeds) throws IOException {
+    return Stream.concat(
+            Stream.of("env", SHORT_TIMEOUTS_VARIABLE + "=1"), createCommand(seeds).stream())
+        .toList();
+  }
+
   /** Returns the command line of the program. */
   List<String> createCommand(List<Address> seeds) throws IOException {
     Stream<String> program =

@@ -14,7 +14,6 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Every library, with the settings of {@code docs/clients.md} and host names as seeds, writes again
- * after each fault. It prints the recovery times; {@code -Drejoindb.recoveryRounds} repeats them.
+ * after each fault, also with shorter timeouts. It prints the recovery times; {@code
+ * -Drejoindb.recoveryRounds} repeats them.
  */
 class ClientRecoveryTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 1, 3, 0);
@@ -35,7 +35,7 @@ class ClientRecoveryTest {
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  private final Map<ClientLibrary, CounterTraffic> clients = new EnumMap<>(ClientLibrary.class);
+  private final Map<String, CounterTraffic> clients = new LinkedHashMap<>();
   private LocalCluster cluster;
   private HostNames hostNames;
   private long initialValue;
@@ -81,10 +81,16 @@ class ClientRecoveryTest {
     List<Address> seeds =
         cluster.getLocalNames().stream().map(name -> replaceHost(name, name + ".test")).toList();
     for (ClientLibrary library : ClientLibrary.values()) {
-      List<String> command = hostNames.wrapCommand(library.createCommand(seeds));
-      clients.put(library, clusters.closeLater(new CounterTraffic(command)));
+      startClient(library.name(), library.createCommand(seeds));
+      if (library.hasShortTimeouts()) {
+        startClient(library + "_SHORT_TIMEOUTS", library.createShortTimeoutCommand(seeds));
+      }
     }
     return cluster.getLocalNames();
+  }
+
+  private void startClient(String name, List<String> command) throws IOException {
+    clients.put(name, clusters.closeLater(new CounterTraffic(hostNames.wrapCommand(command))));
   }
 
   private List<MemberName> restartAt(String ipAddress) throws Exception {
@@ -122,7 +128,7 @@ class ClientRecoveryTest {
     long startNanos = System.nanoTime();
     List<MemberName> members = fault.inject();
     Map<String, Long> recoveryMillis = new LinkedHashMap<>();
-    Map<ClientLibrary, String> lastLines = new EnumMap<>(ClientLibrary.class);
+    Map<String, String> lastLines = new LinkedHashMap<>();
     Duration elapsed;
     do {
       clients.values().forEach(client -> client.sendIncrement(key));
@@ -136,7 +142,7 @@ class ClientRecoveryTest {
       lastLines.clear();
       for (var entry : clients.entrySet()) {
         if (entry.getValue().getMaxReply() > initialValue) {
-          recoveryMillis.putIfAbsent(entry.getKey().name(), elapsed.toMillis());
+          recoveryMillis.putIfAbsent(entry.getKey(), elapsed.toMillis());
         } else {
           lastLines.put(entry.getKey(), entry.getValue().getLastLine());
         }

@@ -181,7 +181,8 @@ class GrowthTest {
   /** Each reply must be the next integer. */
   private void startIncrements(ClientLibrary library, Address seed) throws IOException {
     CounterClient client =
-        clusters.closeLater(CounterClient.startProgram(library.createCommand(List.of(seed))));
+        clusters.closeLater(
+            CounterClient.startProgram(library.createShortTimeoutCommand(List.of(seed))));
     AtomicLong counter = new AtomicLong();
     counters.put(library, counter);
     Thread.ofPlatform()

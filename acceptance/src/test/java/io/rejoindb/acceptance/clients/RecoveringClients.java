@@ -47,6 +47,7 @@ final class RecoveringClients {
   }
 
   static redis.clients.jedis.RedisClusterClient createJedisClient(List<Address> seeds) {
+    boolean hasShortTimeouts = System.getenv(ClientLibrary.SHORT_TIMEOUTS_VARIABLE) != null;
     return redis.clients.jedis.RedisClusterClient.builder()
         .nodes(
             seeds.stream()
@@ -55,9 +56,9 @@ final class RecoveringClients {
         .clientConfig(
             DefaultJedisClientConfig.builder()
                 .connectionTimeoutMillis(500)
-                .socketTimeoutMillis(3_000)
+                .socketTimeoutMillis(hasShortTimeouts ? 1_000 : 3_000)
                 .build())
-        .maxTotalRetriesDuration(Duration.ofSeconds(10))
+        .maxTotalRetriesDuration(Duration.ofSeconds(hasShortTimeouts ? 4 : 10))
         .build();
   }
 

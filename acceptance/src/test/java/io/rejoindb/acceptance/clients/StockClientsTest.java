@@ -119,7 +119,8 @@ class StockClientsTest {
     List<Address> seeds = getAddresses(cluster).subList(0, 1);
 
     verifyRollingRestart(
-        cluster, CounterClient.startProgram(ClientLibrary.IOREDIS.createCommand(seeds)));
+        cluster,
+        CounterClient.startProgram(ClientLibrary.IOREDIS.createShortTimeoutCommand(seeds)));
   }
 
   @Test
