@@ -8,9 +8,11 @@
 
 **Fix.** Each batch checks the deadlines of its calls as it is encoded. A resend after an unknown outcome also checks the wall clock, because `System.nanoTime` does not count a suspend.
 
-**What remains.** An attempt that was encoded in time can be delivered late: by a pause before the system call, from a full socket buffer, or by the network. If that takes longer than the
-token window, it is applied again. Only a server that refuses old tokens could close that, and it would have to trust the clients' clocks.
+An attempt that was encoded in time could still be delivered late: by a pause before the system call, from a full socket buffer, or by the network. A timestamp in the token was rejected, because the server would have to trust the clients' clocks.
+Instead the client reports the time since its handshake, before a call and at most every 2 s. The server compares that with the connection's age, and refuses a write that has been in transit for over half of the token window.
 
-**Cost.** One read of the wall clock for each call. A forward step of that clock ends the retries of a write with an unknown outcome.
+**Limits.** A call's timeout must be at most half of the token window, which holds for every timeout with the default window. Servers and clients of earlier releases make no such check.
 
-**Test.** `CallCompletionTest.sendsNoCallAfterAPausePastItsDeadline` and `resendsNoWriteAfterASuspendThatOnlyTheWallClockShows`.
+**Cost.** One read of the wall clock for each call. A forward step of that clock ends the retries of a write with an unknown outcome. One small command for each 2 s of a busy connection. After a long suspend, a client's first write is refused and retried on a new connection.
+
+**Test.** `CallCompletionTest.sendsNoCallAfterAPausePastItsDeadline` and `resendsNoWriteAfterASuspendThatOnlyTheWallClockShows`; `reportsTheElapsedTimeBeforeACallAndIgnoresAnError` and `DeliveryDelayTest`.

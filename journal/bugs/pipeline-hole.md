@@ -8,7 +8,8 @@
 
 **Fix.** The connection remembers every refusal and redirection, and executes no write that would pass one. It closes before that write's reply, so that libraries send the write on a new connection.
 Within a transaction, or if only a slot is concerned, it sends an error first: a library would resend `EXEC` without its `WATCH`, and redis-py repeats a whole pipeline after a closed connection, with its executed writes.
-The simulator now checks for holes across pauses, and accepts a closed connection only behind a refused write.
+redis-py's connections [stay open](redis-py-asyncio-doubles-when-slot-returns.md).
+The simulator now checks for holes across pauses. It accepts a closed connection only after 450 ms of refusals, as before, or if a write was not executed behind a refused one that it must not pass.
 
 A first version closed the connection right after the error. It was dropped, because it also ended the read that finds out an unknown outcome.
 
@@ -27,4 +28,4 @@ at that time and a load average above 100, through 12 leader transfers, 6 moves 
 
 Pipelines of these libraries and latency were not measured. Jedis's pipelines do not retry after a closed connection.
 
-**Test.** `PipelineRefusalTest`, and the mutant `WRITE_PASSES_AN_UNREAD_REFUSAL`. `ReconnectionTest.resentWriteDoesNotPassARefusedOne`, expected to fail, shows what remains.
+**Test.** `PipelineRefusalTest`, and the mutants `WRITE_PASSES_AN_UNREAD_REFUSAL`, `EVERY_REFUSAL_CLOSES_THE_CONNECTION` and `EVERY_WRITE_CLOSES_THE_CONNECTION`. `ReconnectionTest.resentWriteDoesNotPassARefusedOne`, expected to fail, shows what remains.

@@ -1,12 +1,24 @@
-# redis-py's asyncio client applies a write twice when a slot returns to a group
+# redis-py's asyncio client applied a write twice when a slot returned to a group
 
-**Found by** an independent test of the [fix of pipeline holes](pipeline-hole.md), which causes it. **Open.**
+**Found by** an independent test of the [fix of pipeline holes](pipeline-hole.md), which caused it.
 
 **How it showed.** Eight tasks sent `INCR` while one slot moved to another group and back. In three runs, 1 to 3 of about 900 calls counted twice. ad7e6fde had none in two runs.
 
-**Cause,** inferred from both sources. The server closes a connection that writes to a slot for which it once redirected a write. The library then closes its other connections too, and resends their writes.
+**Cause.** The server closed a connection that wrote to a slot for which it had once redirected a write. After a connection error, the library disconnects a copy of its list of free connections,
+from which other tasks can still take one, and sends their writes again. After an error in a pipeline it closes all connections.
 
-**Why the fix stays.** Without it, any library's pipeline can get a hole. Sparing connections that never had two requests in flight would not be safe: a pipeline with a pause looks the same.
+**Fix.** redis-py names itself with `CLIENT SETINFO`, gives a connection to one call at a time, and reads all replies before the next. `CallEndDetector` recognizes the end of a call:
+answered input of at most 1 KiB, or a single request. The next input then proves that the errors were read, and the connection forgets them. After a longer pipeline, the first write that could pass a refusal gets an error instead of a close.
 
-**Tests,** both expected to fail. `PipelineRefusalTest.connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns` shows the close, and
-`ReconnectionTest.writeThatIsResentAfterAnUnreadReplyIsAppliedOnce` the repeat. The first contradicts `redirectionCoversASlotThatArrivesMuchLater`, unless the server learns that the redirection was read. No test runs the asyncio client.
+**Rejected.**
+- Sparing every connection that never had two requests in flight: a pipeline with pauses sends the same bytes.
+- `ASK` to the server itself, with `ASKING` as proof of reading: the asyncio client sends `ASKING` and the write on different connections, and Jedis's pipelines never send it.
+
+**What remains.**
+- A connection on which two long pipelines in a row are refused in this way is still closed. So is one that does not send its library's name.
+- A pipeline that stalls exactly behind its first request, or within 1 KiB of a point where all was answered, passes for two calls. It then gets a hole if the stall lasts 100 ms and the cause of the refusal ends.
+  By its source, redis-py splits a pipeline there only beside a command of over 6,000 bytes, mostly with hiredis. A proxy can split it anywhere.
+
+**Cost.** None was measured.
+
+**Tests.** The three `redisPy` cases of `PipelineRefusalTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.

@@ -6,7 +6,7 @@
 
 **Cause.** The watermark was fetched when the command was decoded.
 
-**Fix.** It is fetched once its exchange is the connection's oldest. So is the keyspace section of `INFO`. A follower's watermark can still lag, also after it has forwarded the write.
+**Fix.** It is fetched once its exchange is the connection's oldest. So is the keyspace section of `INFO`. A former leader that has forwarded a write [gives none](forwarded-write-escapes-watermark.md).
 
 **Cost.** Later replies of the connection wait for that fetch, which is one task of the core's loop.
 

@@ -1,11 +1,13 @@
-# A move's target redirects a write to a slot that stays
+# A move's target redirected a write to a slot that stays
 
 **Found by** an independent test of slot moves.
 
-**How it showed.** A connection had a write redirected, and without a pause wrote to that slot again after the group had acquired it. The write behind it, to another slot of the group, got `MOVED` to the move's source. No data was affected.
+**How it showed.** A connection had a write redirected, and wrote to that slot again after the group had acquired it. The write behind it, to another slot of the group, got `MOVED` to the move's source. No data was affected.
 
-**Cause.** The repeated redirection opens a refusal for all slots, and `PipelineRedirections` answers each with the owner of the last redirected slot.
+**Cause.** The repeated redirection opened a refusal for all slots, and each got the owner of the last redirected slot. A redirection to another group also replaced an earlier one to this group's leader.
 
-**Open.** No fix has been tried yet.
+**Fix.** The repeated redirection stops only its slot. Its reply still waits for the client's pause, so that the retry finds the connection closed. A redirection to this group's leader takes precedence.
 
-**Test.** `SlotMoveTest.writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource`, expected to fail.
+**Cost.** None.
+
+**Tests.** `SlotMoveTest.writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource` and `PipelineRefusalTest.writeToASlotThatStaysIsExecutedBehindOneToAReturnedSlot`.

@@ -64,7 +64,12 @@ final class ClusterIdentity {
     return List.of(
         createSessionRequest(groupId),
         Arguments.encodeAll(
-            "CLIENT", "CAPA", "independent-writes", "group-redirects", "feed-progress"));
+            "CLIENT",
+            "CAPA",
+            "independent-writes",
+            "group-redirects",
+            "feed-progress",
+            "elapsed-time"));
   }
 
   byte[][] createSessionRequest(int groupId) {

@@ -36,6 +36,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** At this rate, the largest request takes about the longest timeout. */
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 50_000;
 
+  /** Less than half of the shortest token window, the delay at which a server refuses a write. */
+  private static final long ELAPSED_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   final ServerAddress address;
   private final IoContext context;
   private final BiConsumer<Connection, Throwable> closeListener;
@@ -49,6 +52,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean isFlushScheduled;
   private boolean isClosed;
   private long lastProgressNanos = System.nanoTime();
+  private long handshakeEndNanos;
+  private long lastElapsedReportNanos;
 
   Connection(
       IoContext context, ServerAddress address, BiConsumer<Connection, Throwable> closeListener) {
@@ -150,6 +155,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (reply instanceof Reply.SimpleError error) {
       close(new ErrorReplyException(error));
     } else if (--pendingHandshakeReplyCount == 0) {
+      handshakeEndNanos = System.nanoTime();
+      lastElapsedReportNanos = handshakeEndNanos;
       scheduleFlush();
     }
   }
@@ -195,7 +202,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       Request request = unsent.element();
       int batchBytes = batch.writerIndex();
       try {
-        if (!(request instanceof Call<?> call) || call.canSend(nowNanos, nowMillis)) {
+        if (!(request instanceof Call<?> call)) {
+          encodeRequest(request, batch);
+        } else if (call.canSend(nowNanos, nowMillis)) {
+          reportElapsedTimeIfDue(nowNanos, batch);
+          batchBytes = batch.writerIndex();
           encodeRequest(request, batch);
         }
       } catch (RuntimeException | Error failure) {
@@ -209,6 +220,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       }
     }
     ready.writeAndFlush(batch, ready.voidPromise());
+  }
+
+  /**
+   * Lets the server refuse a write that is delayed until the token of another attempt may have
+   * expired. Servers of earlier releases reply with an error, which is ignored.
+   */
+  private void reportElapsedTimeIfDue(long nowNanos, ByteBuf batch) {
+    if (nowNanos - lastElapsedReportNanos >= ELAPSED_REPORT_INTERVAL_NANOS) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - handshakeEndNanos);
+      byte[][] arguments = Arguments.encodeAll("RJ.ELAPSED", Long.toString(elapsedMillis));
+      encodeRequest(Request.createInternal(arguments, reply -> {}), batch);
+      lastElapsedReportNanos = nowNanos;
+    }
   }
 
   private void encodeRequest(Request request, ByteBuf batch) {

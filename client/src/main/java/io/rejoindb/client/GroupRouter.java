@@ -114,7 +114,8 @@ final class GroupRouter implements LeaderSearch.Listener {
     Runnable retry =
         () -> {
           if (call.getFailedAttemptCount() == attemptCount && inBackoff.remove(call)) {
-            route(call);
+            // A new slot map may have arrived, and a group without a quorum redirects nothing.
+            (call.groupId == null ? slotRouter.getRouter(call.slot) : this).route(call);
           }
         };
     long backoffMillis = 1L << Math.min(attemptCount, MAX_BACKOFF_SHIFT);

@@ -36,6 +36,10 @@ final class SlotRouter {
     return routersBySlot[slot].shedder;
   }
 
+  GroupRouter getRouter(int slot) {
+    return routersBySlot[slot];
+  }
+
   void route(Call<?> call) {
     GroupRouter named = call.groupId == null ? null : routersByGroup.get(call.groupId);
     (named != null ? named : routersBySlot[call.slot]).route(call);

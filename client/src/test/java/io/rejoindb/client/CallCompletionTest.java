@@ -139,6 +139,17 @@ class CallCompletionTest {
   }
 
   @Test
+  void reportsTheElapsedTimeBeforeACallAndIgnoresAnError() {
+    client.execute(WRITE);
+    long reportCount = server.countCommands("RJ.ELAPSED");
+    pauseThread(Duration.ofSeconds(2));
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(server.countCommands("RJ.ELAPSED")).isGreaterThan(reportCount);
+  }
+
+  @Test
   void resendsNoWriteAfterASuspendThatOnlyTheWallClockShows() {
     Call<Long> call = new Call<>(WRITE.withToken("token"), null, WAIT_TIMEOUT.toNanos());
     long laterMillis = System.currentTimeMillis() + Duration.ofMinutes(10).toMillis();

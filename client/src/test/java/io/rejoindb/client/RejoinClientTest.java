@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -119,6 +120,21 @@ class RejoinClientTest {
 
       assertThat(HashSlots.computeSlot(Arguments.encode(added.dataRequests.get(0).get(1))))
           .isEqualTo(42);
+    }
+  }
+
+  @Test
+  void callInBackoffFollowsANewSlotMap() throws Exception {
+    try (FakeServer owner = new FakeServer()) {
+      owner.groupId = 7;
+      client.execute(WRITE);
+      first.script.addAll(Collections.nCopies(10_000, Reply.error("NOTAPPLIED no leader")));
+      listServers().forEach(server -> server.members = List.of(owner));
+      listServers().forEach(server -> server.isSilent = true);
+
+      assertThat(client.execute(WRITE.withTimeout(Duration.ofSeconds(20)))).isOne();
+
+      assertThat(owner.dataRequests).hasSize(1);
     }
   }
 

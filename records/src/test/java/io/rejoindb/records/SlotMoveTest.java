@@ -26,7 +26,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves the slot of the tag {@code t}, and stops the move at its steps. */
 class SlotMoveTest {
@@ -143,9 +142,6 @@ class SlotMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A repeated redirection gives every later write the owner of its own slot",
-      withExceptions = AssertionError.class)
   void writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource() {
     source.moveSlots(SteppedCluster.getSlotOfTag("s"), target);
     startMoveAndHold(MoveRequest.Copy.class::isInstance);
@@ -157,7 +153,7 @@ class SlotMoveTest {
     connection.send("SET {t} 2", "SET {s} 3");
     cluster.runFor(Duration.ofMillis(5));
 
-    assertThat(connection.getReplies().get(2)).isNotEqualTo("MOVED 0");
+    assertThat(connection.getReplies()).containsExactly("MOVED 0", "MOVED 0", "OK");
   }
 
   @Test

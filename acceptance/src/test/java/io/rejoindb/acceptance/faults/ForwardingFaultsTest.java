@@ -11,6 +11,7 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.time.Duration;
@@ -32,6 +33,7 @@ class ForwardingFaultsTest {
 
   private LocalCluster cluster;
   private RejoinClient reader;
+  private List<Reply> watermarksAfterForwarding;
 
   private interface Fault {
     void inject(ServerProcess forwarder, ServerProcess successor) throws Exception;
@@ -58,6 +60,25 @@ class ForwardingFaultsTest {
     load.verify();
   }
 
+  @Test
+  void formerLeaderGivesNoWatermarkAfterAForwardedWrite() throws Exception {
+    cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
+    reader = clusters.connect(cluster);
+
+    for (int count = 0; count < MAX_HANDOVER_COUNT; count++) {
+      handOver(false, (_, _) -> {});
+      if (!watermarksAfterForwarding.isEmpty()) {
+        break;
+      }
+    }
+
+    assertThat(watermarksAfterForwarding)
+        .isNotEmpty()
+        .hasOnlyElementsOfType(Reply.SimpleError.class);
+  }
+
   /**
    * Moves the leader to its standby until a handover forwards a write, which a slow one need not,
    * and injects {@code fault} at that moment. Returns the first error of each connection.
@@ -82,6 +103,7 @@ class ForwardingFaultsTest {
         fault.inject(forwarder, successor);
       }
       List<String> firstErrors = writers.verify();
+      watermarksAfterForwarding = writers.listWatermarksAfterForwarding();
       if (stopsLeader) {
         handover.get();
       }

@@ -12,7 +12,7 @@ final class PipelineRedirections {
   private final BitSet slots = new BitSet(0);
   private boolean coversAllSlots;
 
-  /** The reply, by slot, that the latest redirected write got. */
+  /** The reply, by slot, of the latest redirection; one to a leader of this group comes first. */
   private @Nullable IntFunction<Reply> replyForSlot;
 
   private @Nullable PipelineRedirections next;
@@ -37,13 +37,23 @@ final class PipelineRedirections {
     return requireNonNull(replyForSlot, "no write was redirected");
   }
 
+  /** Returns a copy that is linked to no later pipeline. */
+  PipelineRedirections createCopy() {
+    PipelineRedirections copy = new PipelineRedirections();
+    copy.slots.or(slots);
+    copy.coversAllSlots = coversAllSlots;
+    copy.replyForSlot = replyForSlot;
+    return copy;
+  }
+
   /** Adds {@code slot}, or with {@link Request#NO_SLOT} all slots, also to the later pipelines. */
   void addSlot(int slot, IntFunction<Reply> reply) {
     for (PipelineRedirections each = this; each != null; each = each.next) {
-      each.replyForSlot = reply;
       if (slot == Request.NO_SLOT) {
+        each.replyForSlot = reply;
         each.coversAllSlots = true;
-      } else {
+      } else if (!each.coversAllSlots) {
+        each.replyForSlot = reply;
         each.slots.set(slot);
       }
     }

@@ -65,6 +65,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return redirection;
     }
 
+    /** Like {@link #adaptReadRedirection}, for a write. */
+    default Reply adaptWriteRedirection(Request write, Reply redirection) {
+      return redirection;
+    }
+
     /**
      * Returns the result of {@link Forwarder#findStream}, if the connection's requests may be
      * forwarded.
@@ -348,12 +353,6 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private void submit(E exchange) {
-    Reply redirection = exchange.getRequest().findEarlierRedirection();
-    if (redirection != null) {
-      // Unlike the first redirection, this one opens a refusal, so that the retry is executed.
-      exchange.getRequest().completeWithError(redirection);
-      return;
-    }
     if (refuseIfBehindUnreadRefusal(exchange)) {
       return;
     }
@@ -366,16 +365,23 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   private boolean refuseIfBehindUnreadRefusal(E exchange) {
     Request request = exchange.getRequest();
-    Reply error =
-        request.isWrite() ? connection.findWriteRefusal(exchange, request.getKeySlot()) : null;
+    Reply error = request.findEarlierRedirection();
+    if (request.isWrite() && (error == null || !sequence.areAllSlotsRedirected())) {
+      Reply unreadError = connection.findWriteRefusal(exchange, request.getKeySlot());
+      error = unreadError == null ? error : unreadError;
+    }
     if (error == null) {
       return false;
     }
-    if (RequestSequence.isRedirection(error)) {
+    if (!RequestSequence.isRedirection(error)) {
+      request.completeWithError(error);
+    } else if (sequence.refusesAllWrites()) {
       // The writes behind it then get redirections too, which libraries follow.
-      request.markSlotRedirected(sequence.getLastRedirection());
+      request.markRedirected(sequence.getLastRedirection());
+      request.completeWithError(error);
+    } else {
+      answerWithError(exchange, error);
     }
-    request.completeWithError(error);
     return true;
   }
 
@@ -483,7 +489,16 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     } else if (!request.isWrite() && RequestSequence.isRedirection(error)) {
       exchange.setReply(connection.adaptReadRedirection(request, error));
     } else {
-      exchange.setReply(request.replaceWatchedRedirection(error));
+      Reply reply = request.replaceWatchedRedirection(error);
+      reply =
+          RequestSequence.isRedirection(reply)
+              ? connection.adaptWriteRedirection(request, reply)
+              : reply;
+      if (RequestSequence.isNotApplied(reply)) {
+        request.completeWithError(reply);
+      } else {
+        exchange.setReply(reply);
+      }
     }
   }
 

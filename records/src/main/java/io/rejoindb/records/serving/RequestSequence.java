@@ -30,7 +30,7 @@ public final class RequestSequence {
   private PipelineRedirections redirections = new PipelineRedirections();
 
   /** Those of all pipelines so far. The client may not have read any of them. */
-  private final PipelineRedirections allRedirections = new PipelineRedirections();
+  private PipelineRedirections allRedirections = new PipelineRedirections();
 
   private boolean hasEndedRefusal;
   private long slotRedirectionCount;
@@ -140,10 +140,18 @@ public final class RequestSequence {
     if (hasIndependentWrites) {
       return null;
     }
-    if (allRedirections.coversSlot(slot)) {
+    if (hasEndedRefusal ? allRedirections.coversAllSlots() : allRedirections.coversSlot(slot)) {
       return allRedirections.findReply(slot);
     }
     return hasEndedRefusal ? EARLIER_WRITE_ERROR : null;
+  }
+
+  /** Declares that the client has read the errors of all pipelines that have ended. */
+  public void clearEndedRefusals() {
+    hasEndedRefusal = false;
+    if (!allRedirections.isEmpty()) {
+      allRedirections = redirections.createCopy();
+    }
   }
 
   /** Returns whether {@link #findUnreadRefusal} has an error for every slot. */

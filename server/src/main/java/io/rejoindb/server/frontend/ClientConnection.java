@@ -119,7 +119,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
     receivedBytes += bytes.readableBytes();
     bulkDetector.recordBytes(receivedBytes + reader.getPartialRequestBytes());
-    pipelineRefusal.recordInput();
+    pipelineRefusal.recordInput(bytes.readableBytes(), writer.isIdle());
     if (!input.addBuffer(bytes)) {
       evict();
     } else if (!isMoving) {
@@ -197,6 +197,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         read.getSlot(),
         client.readRedirects.adaptRedirection(
             (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT));
+  }
+
+  @Override
+  public Reply adaptWriteRedirection(Request write, Reply redirection) {
+    return client.transaction.replaceWatchedRedirection(write.getSlot(), redirection);
   }
 
   @Override
@@ -315,6 +320,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private void runPass() {
     do {
       router.routeHeldRequests();
+      client.hasForwardedRequest |= router.hasForwardedRequests();
       writer.encodeReadyReplies(loop.getMetrics());
     } while (readRequests());
     Exchange unansweredWrite = pipelineRefusal.findUnansweredWrite();

@@ -20,6 +20,7 @@ final class ClientState {
   final RequestSequence sequence;
   final Transaction transaction;
   final ReadRedirects readRedirects;
+  final DeliveryDelay deliveryDelay;
 
   RespVersion version = RespVersion.RESP2;
 
@@ -40,6 +41,9 @@ final class ClientState {
 
   boolean acceptsFeedProgress;
 
+  /** Whether another leader may have executed a request of this connection. */
+  boolean hasForwardedRequest;
+
   /** Whether the connection ends after the replies to the commands so far. */
   boolean isQuitting;
 
@@ -59,6 +63,7 @@ final class ClientState {
     sequence = new RequestSequence(memory.replies());
     transaction = new Transaction(memory.requests());
     readRedirects = new ReadRedirects(context.topology());
+    deliveryDelay = new DeliveryDelay(context, creationNanos);
     reset();
   }
 

@@ -8,6 +8,7 @@ import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.serving.RequestSequence;
 import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -85,6 +86,10 @@ final class CommandInterpreter {
     return Exchange.ofReply(error);
   }
 
+  private Exchange rejectWrite(Reply error) {
+    return RequestSequence.isNotApplied(error) ? refuseCommand(error) : rejectCommand(error);
+  }
+
   private Exchange rejectUnknown(LocalArguments words) {
     String name = words.getKeyword(0);
     // A web page can make a browser send HTTP to a loopback port. Its body must not be executed.
@@ -142,6 +147,12 @@ final class CommandInterpreter {
     if (error != null) {
       return rejectCommand(error);
     }
+    Reply delayError = command.isWrite() ? client.deliveryDelay.findError() : null;
+    if (delayError != null) {
+      // A suspend or the drift of a clock adds to the delay of every later write.
+      client.isQuitting = true;
+      return refuseCommand(delayError);
+    }
     Command.KeyPositions keys = command.getKeyPositions();
     int slot =
         computeSlot(arguments, keys.first(), command.findLastKeyIndex(arguments), keys.step());
@@ -150,7 +161,7 @@ final class CommandInterpreter {
     }
     error = findRoutingError(slot, command.isWrite() || client.transaction.isOpen());
     if (error != null) {
-      return rejectCommand(error);
+      return command.isWrite() ? rejectWrite(error) : rejectCommand(error);
     }
     Request request = Request.of(command, arguments, slot);
     return client.transaction.isOpen()
@@ -199,7 +210,7 @@ final class CommandInterpreter {
     int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
     Reply error = findRoutingError(slot, true);
     return error != null
-        ? rejectCommand(error)
+        ? rejectWrite(error)
         : Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
   }
 
@@ -242,7 +253,10 @@ final class CommandInterpreter {
           slot, each -> GroupRedirects.redirectFromLeader(client, each, owner));
     }
     Reply redirection = GroupRedirects.createRedirect(client, slot, owner);
-    return isWrite ? redirection : client.transaction.replaceWatchedRedirection(slot, redirection);
+    if (client.transaction.isOpen()) {
+      return redirection;
+    }
+    return client.transaction.replaceWatchedRedirection(slot, redirection);
   }
 
   private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {

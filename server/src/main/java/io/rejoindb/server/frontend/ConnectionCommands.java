@@ -103,6 +103,9 @@ final class ConnectionCommands {
     if (arguments.getKeywordsFrom(2).contains("independent-writes")) {
       client.sequence.setIndependentWrites(true);
     }
+    if (arguments.getKeywordsFrom(2).contains("elapsed-time")) {
+      client.deliveryDelay.recordElapsedTime(0);
+    }
     client.acceptsGroupRedirects |= arguments.getKeywordsFrom(2).contains("group-redirects");
     client.acceptsFeedProgress |= arguments.getKeywordsFrom(2).contains("feed-progress");
     return Reply.OK;

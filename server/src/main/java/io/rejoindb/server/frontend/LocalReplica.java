@@ -5,6 +5,7 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotSizes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,9 @@ public interface LocalReplica {
   default Instant getTime() {
     return Instant.now();
   }
+
+  /** Returns the group's token window, or the configured one until the group records its own. */
+  Duration getTokenWindow();
 
   /** Returns the successor that the leader has named, or null. */
   default @Nullable StandbyHint findStandby() {

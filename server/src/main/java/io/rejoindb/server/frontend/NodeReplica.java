@@ -2,14 +2,18 @@ package io.rejoindb.server.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.records.RecordService;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotSizes;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +52,15 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   @Override
   public boolean isMachineSaturated() {
     return node.isCpuSaturated();
+  }
+
+  @Override
+  public Duration getTokenWindow() {
+    return Optional.ofNullable(node.findRecordService())
+        .map(RecordService::findGroupState)
+        .map(GroupState::settings)
+        .map(settings -> Duration.ofMillis(settings.tokenWindowMillis()))
+        .orElseGet(() -> node.getConfig().get(Settings.TOKEN_WINDOW));
   }
 
   @Override

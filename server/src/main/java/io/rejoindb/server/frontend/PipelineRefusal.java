@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * a pipeline of their own, because a shared connection goes on with its other slots for ever.
  *
  * <p>No pause proves that the client has read the error. So a later write that would pass it is not
- * executed either, and ends the connection; see {@link #findWriteRefusal}.
+ * executed either, and ends the connection; see {@link #findWriteRefusal}. The exception is a
+ * library whose next call can be recognized; see {@link CallEndDetector}.
  */
 final class PipelineRefusal {
   /**
@@ -41,9 +42,22 @@ final class PipelineRefusal {
   private final RequestSequence sequence;
   private final RequestReader reader;
   private final Runnable onChange;
+  private final CallEndDetector callEndDetector;
   private boolean isActive;
   private boolean endsConnection;
   private @Nullable Exchange unansweredWrite;
+
+  /** A write to a slot that has returned. It stops no write to another slot. */
+  private @Nullable Exchange withheldWrite;
+
+  /** The sequence number of the exchange whose reply waits for the pause. */
+  private long withheldNumber;
+
+  /**
+   * Whether a refused call of redis-py has ended without a close since its last recognized call.
+   */
+  private boolean hasDeferredClose;
+
   private @Nullable ScheduledFuture<?> scheduledCheck;
   private int silentCheckCount;
   private int boundaryCheckCount;
@@ -57,6 +71,7 @@ final class PipelineRefusal {
     this.sequence = client.sequence;
     this.reader = reader;
     this.onChange = onChange;
+    callEndDetector = new CallEndDetector(client);
   }
 
   /** Returns whether a refusal awaits the end of its pipeline. */
@@ -64,8 +79,14 @@ final class PipelineRefusal {
     return isActive;
   }
 
-  void recordInput() {
+  /** {@code isWriterIdle} says whether every decoded request has been answered. */
+  void recordInput(int byteCount, boolean isWriterIdle) {
     silentCheckCount = 0;
+    if (callEndDetector.recordInput(byteCount, isWriterIdle && reader.isBetweenRequests())) {
+      sequence.clearEndedRefusals();
+      endsConnection = false;
+      hasDeferredClose = false;
+    }
   }
 
   /**
@@ -73,19 +94,26 @@ final class PipelineRefusal {
    *
    * <p>Where it can, the connection closes instead of sending that error, and libraries send the
    * write again on a new one. That is unsafe within a transaction, whose start they do not repeat,
-   * and beside writes to other slots, which were executed and which they may repeat.
+   * and beside writes to other slots, which were executed and which they may repeat. After a close,
+   * redis-py also repeats the writes of its other connections, so its first call gets the error.
    */
   @Nullable Reply findWriteRefusal(Exchange write, int slot) {
     Reply error = sequence.findUnreadRefusal(slot);
-    endsConnection |= error != null;
-    if (error != null
-        && unansweredWrite == null
-        && sequence.refusesAllWrites()
-        && !write.isInTransaction()) {
+    if (error == null) {
+      return null;
+    }
+    endsConnection = true;
+    if (!sequence.refusesAllWrites()) {
+      withheldWrite = withheldWrite == null ? write : withheldWrite;
+    } else if (unansweredWrite == null && !write.isInTransaction() && !canDeferClose()) {
       unansweredWrite = write;
       client.isQuitting = true;
     }
     return error;
+  }
+
+  private boolean canDeferClose() {
+    return callEndDetector.isSupportedLibrary() && !hasDeferredClose;
   }
 
   /** Returns the write before whose reply the connection must close, or null. */
@@ -98,9 +126,10 @@ final class PipelineRefusal {
     if (head.equals(unansweredWrite)) {
       return true;
     }
-    if (!sequence.isInOpenRefusal(head.getSequenceNumber())) {
+    if (!head.equals(withheldWrite) && !sequence.isInOpenRefusal(head.getSequenceNumber())) {
       return false;
     }
+    withheldNumber = head.getSequenceNumber();
     if (!isActive) {
       isActive = true;
       silentCheckCount = 0;
@@ -149,12 +178,24 @@ final class PipelineRefusal {
     boolean haveMovedSlotsPaused =
         isAtBoundary && movedSlotsSilentCheckCount >= MOVED_SLOTS_PAUSE_CHECK_COUNT;
     if (isActive && (hasPaused || boundaryCheckCount >= MAX_BOUNDARY_CHECK_COUNT)) {
-      client.isQuitting |= !hasPaused || (endsConnection && !client.transaction.isActive());
-      isActive = false;
-      sequence.endRefusal();
+      endWait(hasPaused);
     } else if (!isActive && (hasPaused || haveMovedSlotsPaused)) {
       sequence.endRedirection();
     }
     onChange.run();
+  }
+
+  private void endWait(boolean hasPaused) {
+    boolean needsClose = endsConnection && !client.transaction.isActive();
+    client.isQuitting |= !hasPaused || (needsClose && !canDeferClose());
+    hasDeferredClose |= needsClose;
+    isActive = false;
+    withheldWrite = null;
+    if (sequence.isInOpenRefusal(withheldNumber)) {
+      sequence.endRefusal();
+    } else {
+      // Writes to other slots may be in flight, and one of them may yet be refused.
+      sequence.endRedirection();
+    }
   }
 }

@@ -13,11 +13,17 @@ import io.rejoindb.server.frontend.LocalCommand.Kind;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The commands with which a client checks whom it talks to, and learns who leads next. */
 final class SessionCommands {
   private static final String SESSION = "rj.session";
+
+  /** Only a leader's watermark is sure to cover the requests that another leader has executed. */
+  private static final Reply FORWARDED_ERROR =
+      Reply.error(
+          "NOTAPPLIED this connection's requests were forwarded; ask the leader for the watermark");
 
   private SessionCommands() {}
 
@@ -26,6 +32,7 @@ final class SessionCommands {
         LocalCommand.create(SESSION, -2, Kind.NO_TRANSACTION, SessionCommands::executeSession),
         LocalCommand.create(
             "rj.standby", 1, Kind.NO_TRANSACTION, (client, _) -> executeStandby(client)),
+        LocalCommand.create("rj.elapsed", 2, Kind.NO_TRANSACTION, SessionCommands::executeElapsed),
         new LocalCommand(
             "rj.watermark", 1, Kind.NO_TRANSACTION, (client, _) -> executeWatermark(client)));
   }
@@ -71,6 +78,16 @@ final class SessionCommands {
             : new EntryMark(Long.parseLong(parts[1]), Long.parseLong(parts[2])));
   }
 
+  /** {@code RJ.ELAPSED milliseconds}. */
+  private static Reply executeElapsed(ClientState client, LocalArguments arguments) {
+    String millis = arguments.getKeyword(1);
+    if (!millis.matches("\\d{1,18}")) {
+      return Reply.error("ERR expected RJ.ELAPSED milliseconds, with an integer of at least 0");
+    }
+    client.deliveryDelay.recordElapsedTime(Long.parseLong(millis));
+    return Reply.OK;
+  }
+
   private static Reply executeStandby(ClientState client) {
     client.followsStandby = true;
     LocalReplica replica = client.context.replica();
@@ -84,10 +101,12 @@ final class SessionCommands {
     FrontendContext context = client.context;
     ClientWatermark seen = client.sessionCheck.findWatermark();
     return Exchange.ofOrderedReply(() ->
-        context
-            .replica()
-            .fetchWatermark()
-            .thenApply(watermark -> toReply(context, watermark, seen)));
+        client.hasForwardedRequest && context.requests().findTimeline() == null
+            ? CompletableFuture.completedFuture(FORWARDED_ERROR)
+            : context
+                .replica()
+                .fetchWatermark()
+                .thenApply(watermark -> toReply(context, watermark, seen)));
   }
 
   /**

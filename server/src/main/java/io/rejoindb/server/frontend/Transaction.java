@@ -122,9 +122,10 @@ final class Transaction {
   }
 
   /**
-   * Returns the reply to a read of {@code slot} that would get {@code redirection}. A library would
-   * follow it and go on with its transaction at a member where it watches nothing. Only the first
-   * such read gets an error instead, so that a client which never unwatches still finds the leader.
+   * Returns the reply to a command on {@code slot} that would get {@code redirection}. A library
+   * would follow it and go on with its transaction at a member where it watches nothing. Only the
+   * first such command gets an error instead, so that a client which never unwatches still finds
+   * the leader.
    */
   Reply replaceWatchedRedirection(int slot, Reply redirection) {
     if (watchSet == null || isWatchLossReported || !watchSet.containsSlot(slot)) {

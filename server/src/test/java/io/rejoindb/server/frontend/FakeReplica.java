@@ -152,6 +152,11 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   }
 
   @Override
+  public Duration getTokenWindow() {
+    return Duration.ofSeconds(6);
+  }
+
+  @Override
   public String describeState() {
     return "waits for a test";
   }

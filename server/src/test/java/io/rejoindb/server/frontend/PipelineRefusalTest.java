@@ -16,11 +16,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write of a pipeline is applied behind one that was refused. */
 class PipelineRefusalTest extends FrontendTestBase {
   private static final String OVERSIZED_SET = "SET {b}large " + "x".repeat((8 << 20) + 1);
+  private static final String REDIS_PY_HANDSHAKE = "CLIENT SETINFO LIB-NAME redis-py";
 
   @Test
   void refusesTheWritesBehindAnOversizedOne() throws IOException {
@@ -145,20 +147,46 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The server cannot tell that the client has read the redirection",
-      withExceptions = IOException.class)
-  void connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns() throws IOException {
+  void writeToASlotThatStaysIsExecutedBehindOneToAReturnedSlot() throws IOException {
     startLeader();
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    acquireAllSlots();
+
+    assertThat(listCodes(client.callAll("SET a 2", "SET b 1"))).containsExactly("-MOVED", "OK");
+
+    assertThat(reconnectAfterClose().callAll("GET a", "GET b")).containsExactly("nil", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void redisPyKeepsItsConnectionWhenItsRedirectedSlotReturns(int valueBytes) throws IOException {
+    startLeader();
+    client.call(REDIS_PY_HANDSHAKE);
+    String write = "SET a " + "x".repeat(valueBytes);
+    assertThat(client.call(write)).startsWith("-MOVED");
 
     acquireAllSlots();
 
-    await()
-        .pollInSameThread()
-        .pollInterval(Duration.ofMillis(200))
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertThat(client.call("SET a 2")).isEqualTo("OK"));
+    // The first retry is still redirected if it follows within 100 ms.
+    assertThat(List.of(client.call(write), client.call(write))).endsWith("OK");
+  }
+
+  @Test
+  void redisPyKeepsItsConnectionAfterARefusal() throws IOException {
+    refuseRedisPyAndBecomeLeader("INCR b");
+
+    assertThat(client.call("INCR b")).isEqualTo("1");
+  }
+
+  @Test
+  void longPipelineOfRedisPyGetsNoHoleAfterPauses() throws IOException {
+    String[] piece = Collections.nCopies(2, "SET b " + "x".repeat(3_000)).toArray(String[]::new);
+    refuseRedisPyAndBecomeLeader(piece);
+
+    assertThat(listCodes(client.callAll(piece))).containsOnly("-NOTAPPLIED");
+    client.send(piece);
+
+    assertThat(reconnectAfterClose().call("DBSIZE")).isEqualTo("0");
   }
 
   @Test
@@ -215,6 +243,14 @@ class PipelineRefusalTest extends FrontendTestBase {
   /** A longer pause of this thread ends the pipeline. */
   private static void assumeNoPauseSince(long startNanos) {
     assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(80).toNanos());
+  }
+
+  private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    client.call(REDIS_PY_HANDSHAKE);
+    assertThat(listCodes(client.callAll(writes))).containsOnly("-NOTAPPLIED");
+    server.replica.startServing();
   }
 
   /** Leaves a second write partly sent. */

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends FrontendTestBase {
@@ -69,6 +70,24 @@ class TransactionTest extends FrontendTestBase {
   @ValueSource(booleans = {false, true})
   void firstReadOfAWatchedSlotGetsAnErrorInsteadOfARedirection(boolean hasSlotMoved)
       throws IOException {
+    watchKeyAndLoseSlot(hasSlotMoved);
+
+    assertThat(client.call("GET a")).startsWith("-MOVED");
+    assertThat(client.call("GET b")).startsWith("-NOTAPPLIED").contains("since WATCH");
+    assertThat(client.call("GET b")).startsWith("-MOVED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, SET {b}c 1", "true, SET {b}c 1", "true, WATCH {b}c"})
+  void firstWriteOfAWatchedSlotGetsAnErrorInsteadOfARedirection(
+      boolean hasSlotMoved, String command) throws IOException {
+    watchKeyAndLoseSlot(hasSlotMoved);
+
+    assertThat(client.call(command)).startsWith("-NOTAPPLIED").contains("since WATCH");
+    assertThat(client.call(command)).startsWith("-MOVED");
+  }
+
+  private void watchKeyAndLoseSlot(boolean hasSlotMoved) throws IOException {
     client.call("WATCH b");
     if (hasSlotMoved) {
       server.topology.setOwnership(
@@ -77,10 +96,6 @@ class TransactionTest extends FrontendTestBase {
       server.replica.stopServing(ProposalCallback::onNotApplied);
       server.setLeader("orders-0-1");
     }
-
-    assertThat(client.call("GET a")).startsWith("-MOVED");
-    assertThat(client.call("GET b")).startsWith("-NOTAPPLIED").contains("since WATCH");
-    assertThat(client.call("GET b")).startsWith("-MOVED");
   }
 
   @Test

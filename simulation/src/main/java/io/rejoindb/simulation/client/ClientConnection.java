@@ -36,6 +36,9 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
 
   private static final long MAX_READ_PAUSE = 800 * MILLISECOND;
 
+  /** A server ends a refusal after 50 checks, each 10 ms apart unless its clock jumps. */
+  private static final long MAX_REFUSAL_MILLIS = 450;
+
   private final Environment environment;
   private final SeededRandom random;
   private final HistoryChecker checker;
@@ -154,7 +157,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                if (!history.isBlockedByRefusal()) {
+                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS) && !history.hasBlockedWrite()) {
                   host.checkClosedConnection();
                 }
                 close();

@@ -5,6 +5,7 @@ import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of one connection, in the order of sending. */
 public final class ConnectionHistory {
@@ -23,6 +24,9 @@ public final class ConnectionHistory {
   private final List<Operation> watches = new ArrayList<>();
   private int repliedCount;
 
+  /** The first write without a result since the last one that was executed with one. */
+  private @Nullable Operation firstRefusedWrite;
+
   public ConnectionHistory(String name, EventLoop loop, boolean hasIndependentWrites) {
     this.name = name;
     this.loop = loop;
@@ -34,22 +38,28 @@ public final class ConnectionHistory {
     return operations.subList(repliedCount, operations.size());
   }
 
-  /**
-   * Returns whether the server may close the connection because of a refusal: a dependent write was
-   * refused, and the last write was not executed or has no reply.
-   */
-  public boolean isBlockedByRefusal() {
-    // A watched transaction gets nil in place of a redirection. That is no result either, even if a
-    // leader had executed it in an entry that did not commit.
-    List<Operation> answeredWrites =
-        operations.subList(0, repliedCount).stream()
-            .filter(operation -> operation.content.isWrite())
-            .toList();
+  /** Returns whether dependent writes have been refused for at least {@code durationMillis}. */
+  public boolean isRefusedFor(long durationMillis) {
     return !hasIndependentWrites
-        && answeredWrites.stream().anyMatch(write -> !write.hasResult())
-        && (!answeredWrites.getLast().hasResult()
-            || answeredWrites.getLast().executions.isEmpty()
-            || listPendingOperations().stream().anyMatch(pending -> pending.content.isWrite()));
+        && firstRefusedWrite != null
+        && ProcessClocks.getCorrectMillis(loop) - firstRefusedWrite.pipeline.sendTimeMillis
+            >= durationMillis;
+  }
+
+  /** Returns whether a write was not executed behind a refused one that it must not pass. */
+  public boolean hasBlockedWrite() {
+    List<Operation> writes = operations.stream().filter(each -> each.content.isWrite()).toList();
+    return !hasIndependentWrites
+        && writes.stream()
+            .filter(earlier -> earlier.reply != null && !earlier.hasResult())
+            .anyMatch(refused -> writes.stream().anyMatch(later -> isBlockedBy(later, refused)));
+  }
+
+  private static boolean isBlockedBy(Operation later, Operation refused) {
+    return later.index > refused.index
+        && !later.hasResult()
+        && later.executions.isEmpty()
+        && (!refused.isRedirectedToGroup() || later.keyPartition.equals(refused.keyPartition));
   }
 
   List<Operation> addPipeline(List<Operation.Content> contents) {
@@ -79,6 +89,11 @@ public final class ConnectionHistory {
   Operation addReply(Reply reply) {
     Operation operation = operations.get(repliedCount++);
     operation.reply = reply;
+    if (operation.content.isWrite() && !operation.hasResult()) {
+      firstRefusedWrite = firstRefusedWrite == null ? operation : firstRefusedWrite;
+    } else if (operation.content.isWrite() && !operation.executions.isEmpty()) {
+      firstRefusedWrite = null;
+    }
     return operation;
   }
 

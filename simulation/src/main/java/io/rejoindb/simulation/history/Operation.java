@@ -107,8 +107,12 @@ public final class Operation {
     return reply == null
         || isAbortedBeforeExecution
         || getErrorCode().equals("EXECABORT")
-        || (reply instanceof Reply.SimpleError error
-            && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host()));
+        || isRedirectedToGroup();
+  }
+
+  boolean isRedirectedToGroup() {
+    return reply instanceof Reply.SimpleError error
+        && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host());
   }
 
   /** Returns the first word of the reply, or an empty string unless that is an error. */

@@ -354,6 +354,11 @@ public final class ServingHost implements LocalReplica {
   }
 
   @Override
+  public Duration getTokenWindow() {
+    return settings.tokenPolicy().window();
+  }
+
+  @Override
   public String describeState() {
     return "is " + process;
   }

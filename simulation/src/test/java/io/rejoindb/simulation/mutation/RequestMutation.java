@@ -13,6 +13,8 @@ enum RequestMutation {
       "serving.RequestSequence",
       "hasEndedRefusal ? EARLIER_WRITE_ERROR : null",
       "EARLIER_WRITE_ERROR"),
+  EVERY_REFUSAL_CLOSES_THE_CONNECTION(
+      "EveryRequestIsAnswered", "server.frontend.PipelineRefusal", "!hasPaused", "true"),
   WRITE_PASSES_AN_UNREAD_REFUSAL(
       "PipelinesHaveNoHoles",
       "server.frontend.PipelineRefusal",
