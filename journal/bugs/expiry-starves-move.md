@@ -1,11 +1,14 @@
-# A move does not finish while keys of other slots keep expiring
+# A move did not finish while keys of other slots kept expiring
 
 **Found by** an independent test of slot moves.
 
 **How it showed.** At 70,000 expiries per second in other slots, a move of one key stayed `EXPORTING` until the last key had expired, for 25 to 36 s.
 
-**Cause.** `Exporter.freezeSlots` needs an entry in which the whole group has no expired key. A round of deletions that misses the cache ends in a later entry, whose clock has expired further keys.
+**Cause.** `Exporter.freezeSlots` needed an entry in which the whole group has no expired key. A round of deletions that misses the cache ends in a later entry, whose clock has expired further keys.
 
-**Open.** No fix has been tried yet. The source could freeze first, and then delete the expired keys of the frozen slots only.
+**Fix.** The freeze waits only for the expired keys of its own slots. `SlotExpiryScan` passes the keys of the others without deleting them, and gets ahead of the clock.
+Freezing first was rejected, because the deletions would lengthen the freeze. Raising the target's clock to the source's would expire the target's own keys early.
 
-**Test.** `MoveStarvationTest.moveFinishesWhileKeysOfOtherSlotsExpire`, expected to fail.
+**Cost.** While a freeze is being prepared, a write with an expiry computes one more comparison. A slot whose own keys expire faster than they can be deleted still delays its freeze.
+
+**Test.** `MoveStarvationTest.moveFinishesWhileKeysOfOtherSlotsExpire`.

@@ -9,6 +9,9 @@
 **Fix.** The field has its old meaning again, and the epoch of the rows is stored in the move's history id, which a yielded move does not use. An unmarked yielded move is never ranked above another copy.
 A first attempt only marked the new meaning. A leader of the previous release would then still have deleted yielded rows that had no owner.
 
-**Cost.** The age of rows that the previous release has yielded is unknown. If the other copy has a lower epoch than the one that they were yielded to, both groups accept the claim, as on that release.
+The age of rows that the previous release has yielded is unknown. If the other copy has a lower epoch than the one that they were yielded to, both groups at first accepted the claim, and the other copy was deleted.
+Now both refuse it and say why. The administrator chooses a copy with `--lost-group`, and the other [is retained](returned-source-deletes-released-rows.md).
 
-**Test.** `SlotMoveTest` in `config`, and `SlotOwnerTest.yieldedRowsWithoutAnOwnerSurviveALeaderOfAnEarlierRelease`.
+**Cost.** That choice needs a stop of the other group.
+
+**Test.** `SlotMoveTest` in `config`, `SlotOwnerTest.claimRefusesCopiesOfUnknownOrder`, and `SlotOwnerTest.yieldedRowsWithoutAnOwnerSurviveALeaderOfAnEarlierRelease`.

@@ -6,8 +6,11 @@
 
 **Cause.** A claim started a new range of versions, of which no surviving log knew.
 
-**Fix.** Before a claim commits, a further round of its survey makes every other group continue after the claim's first version. A later confirmation starts above their reports. Raising each recovered group to the next range above all groups was rejected: recovering many groups would use up the ranges. The versions of a group that is given up as lost remain unknown.
+**Fix.** Before a claim commits, a further round of its survey makes every other group continue after the claim's first version. A later confirmation starts above their reports. Raising each recovered group to the next range above all groups was rejected: recovering many groups would use up the ranges.
 
-**Cost.** A claim takes one more round, and makes the versions of all groups jump.
+Versions still fell when a group that had been recovered more often than the survivors was given up. A confirmation now announces its first version in the same way. The other groups store it in a row of its own,
+which only a claim reads, so recoveries use up no ranges. A restore advances that row by one range, as it does every group. Nothing is known of a recovery by an earlier release.
 
-**Test.** `SlotOwnerTest.versionsExceedThoseAfterALostClaim`.
+**Cost.** A claim and a confirmation take one more round, and a claim makes the versions of all groups jump.
+
+**Test.** `SlotOwnerTest.versionsExceedThoseAfterALostClaim`, and the two tests of versions in `ReturnedGroupTest`.

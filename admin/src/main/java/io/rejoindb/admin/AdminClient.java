@@ -79,10 +79,12 @@ public final class AdminClient {
   }
 
   public ClusterStatus getStatus(Collection<GroupId> groups) {
+    List<GroupView> views = observeGroups(groups);
     return ClusterStatus.create(
-        config.getLayout().name(),
-        config.getClusterId(),
-        observeGroups(groups).stream().map(GroupAnalysis::analyze).toList());
+            config.getLayout().name(),
+            config.getClusterId(),
+            views.stream().map(GroupAnalysis::analyze).toList())
+        .withSlotProblems(views);
   }
 
   public GroupStatus getGroupStatus(GroupId group) {

@@ -46,7 +46,7 @@ final class ClaimSlotsCommand implements Callable<Integer> {
   @Option(
       names = "--resolve-disputes",
       description =
-          "For slots that another group owns too: DELETE this group's copy, or keep it if the other is a --lost-group.")
+          "For slots that another group owns too: DELETE this group's copy, or keep it if the other is a --lost-group. Also deletes the retained rows that status reports.")
   boolean resolveDisputes;
 
   @Override

@@ -13,6 +13,27 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
   /** Only an adoption assigns a multiple of this; moves and confirmations add far less. */
   private static final long ADOPTION_EPOCH_STEP = 1L << 32;
 
+  /** The bits from here on are the generation; see {@link #startGeneration}. */
+  private static final long GENERATION_STEP = 1L << 44;
+
+  /**
+   * Returns {@code epoch} in the generation after that of {@code highestKnownEpoch}. A group starts
+   * one when it takes or confirms slots without the answer of a lost group. Moves and all other
+   * confirmations and claims stay in the generation.
+   */
+  public static long startGeneration(long epoch, long highestKnownEpoch) {
+    long generation = Math.max(epoch, highestKnownEpoch) / GENERATION_STEP + 1;
+    return generation * GENERATION_STEP + epoch % GENERATION_STEP;
+  }
+
+  /**
+   * Returns whether the owner in {@code epoch} has the rows of {@code rowEpoch} or later ones. A
+   * later generation proves nothing, since it may have started without those rows.
+   */
+  public static boolean continuesRows(long epoch, long rowEpoch) {
+    return epoch >= rowEpoch && epoch / GENERATION_STEP == rowEpoch / GENERATION_STEP;
+  }
+
   /** Returns an epoch above those that a lost group may have spread as hints. */
   public static long computeAdoptionEpoch(long highestKnownEpoch) {
     return (Math.ceilDiv(highestKnownEpoch, ADOPTION_EPOCH_STEP) + 1) * ADOPTION_EPOCH_STEP;
@@ -23,7 +44,9 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
    * {@code otherEpoch}. If both follow an adoption, they may not have known of each other.
    */
   public static boolean isSupersededByAdoption(long epoch, long otherEpoch) {
-    return epoch < ADOPTION_EPOCH_STEP && otherEpoch >= ADOPTION_EPOCH_STEP;
+    return epoch < otherEpoch
+        && epoch % GENERATION_STEP < ADOPTION_EPOCH_STEP
+        && otherEpoch % GENERATION_STEP >= ADOPTION_EPOCH_STEP;
   }
 
   /** Returns whether {@code claim-slots} assigned the range, which no group then has released. */

@@ -98,11 +98,26 @@ public record SlotMove(
    * that epoch.
    */
   public boolean hasNewerRowsThan(SlotMove other) {
-    if (isYielded() && !hasStoredRowEpoch()) {
+    if (hasUnknownRowEpoch()) {
       return false;
     }
     return getRowEpoch() != other.getRowEpoch()
         ? getRowEpoch() > other.getRowEpoch()
         : !other.hasStoredRowEpoch() && (isYielded() || other.isYielded());
+  }
+
+  /**
+   * Returns whether the complete rows of this move can be more recent than those of {@code other},
+   * if either has only an upper bound of its {@link #getRowEpoch}.
+   */
+  public boolean mayHaveNewerRowsThan(SlotMove other) {
+    return hasNewerRowsThan(other)
+        || (other.hasUnknownRowEpoch()
+            ? getRowEpoch() > 0
+            : hasUnknownRowEpoch() && epoch > other.getRowEpoch());
+  }
+
+  private boolean hasUnknownRowEpoch() {
+    return isYielded() && !hasStoredRowEpoch();
   }
 }

@@ -108,6 +108,11 @@ public record SlotOwnership(
     return selectSlots(SlotAssignment::isOwned);
   }
 
+  /** Returns the owned slots, or none while the group has yet to confirm them. */
+  public SlotSet getConfirmedSlots() {
+    return needsConfirmation ? SlotSet.EMPTY : getOwnedSlots();
+  }
+
   public SlotSet selectSlots(Predicate<SlotAssignment> filter) {
     return new SlotSet(assignments.stream().filter(filter).map(SlotAssignment::slots).toList());
   }

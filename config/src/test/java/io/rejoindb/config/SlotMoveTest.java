@@ -17,6 +17,7 @@ class SlotMoveTest {
 
     assertThat(earlierYield.hasNewerRowsThan(release)).isFalse();
     assertThat(release.hasNewerRowsThan(earlierYield)).isTrue();
+    assertThat(earlierYield.mayHaveNewerRowsThan(release)).isFalse();
   }
 
   @Test
@@ -25,6 +26,8 @@ class SlotMoveTest {
 
     assertThat(earlierYield.hasNewerRowsThan(release)).isFalse();
     assertThat(release.hasNewerRowsThan(earlierYield)).isFalse();
+    assertThat(earlierYield.mayHaveNewerRowsThan(release)).isTrue();
+    assertThat(release.mayHaveNewerRowsThan(earlierYield)).isTrue();
   }
 
   private static SlotMove createRelease(long epoch, int freezeNumber) {

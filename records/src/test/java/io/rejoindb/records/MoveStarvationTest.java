@@ -10,7 +10,6 @@ import io.rejoindb.records.serving.ServingOptions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves the slot of the tag {@code t}, while one of the two groups has work in other slots. */
 class MoveStarvationTest {
@@ -23,9 +22,6 @@ class MoveStarvationTest {
   private final Group target = cluster.groups.get(1);
 
   @Test
-  @ExpectedToFail(
-      value = "The import gets one turn for each turn of every backlogged connection",
-      withExceptions = AssertionError.class)
   void moveFinishesBeforeTheBacklogOfItsTarget() {
     source.moveSlots(SteppedCluster.getSlotOfTag("u"), target);
     source.replica.start(
@@ -46,9 +42,6 @@ class MoveStarvationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A freeze needs an entry in which no key of the whole group has expired",
-      withExceptions = AssertionError.class)
   void moveFinishesWhileKeysOfOtherSlotsExpire() {
     assertThat(measureMoveMillis(1)).isLessThan(EXPIRING_KEY_COUNT / 2);
   }

@@ -4,8 +4,11 @@ import static io.rejoindb.records.SlotMoveTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.moves.MoveReply;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -311,6 +315,38 @@ class SlotOwnerTest {
   }
 
   @Test
+  void claimRefusesCopiesOfUnknownOrder() {
+    releaseWithoutAcquisition(first, second);
+    cluster.messages.clear();
+    cluster.isHeld = _ -> true;
+    SlotMove earlierYield =
+        new SlotMove(
+            new UUID(1, 1),
+            SLOTS,
+            third.id,
+            new HistoryId(new UUID(2, 2)),
+            3,
+            SlotMove.Step.RELEASED,
+            0);
+    SlotOwnership ownership = SlotOwnership.createInitial(List.of()).withMove(earlierYield);
+
+    List<RequestResult> results = new ArrayList<>();
+    first.mover.claimSlots(SLOTS, List.of(), results::add);
+    cluster.runUntil(() -> {
+      for (SteppedCluster.Message message : List.copyOf(cluster.messages)) {
+        cluster.messages.remove(message);
+        message
+            .callback()
+            .accept(
+                new MoveReply.Report(
+                    message.target(), earlierYield.sourceHistory(), ownership, SlotSet.EMPTY, 0));
+      }
+      return !results.isEmpty();
+    });
+    assertRefused(results.getFirst(), "has not recorded which copy is newer");
+  }
+
+  @Test
   void yieldedRowsWithoutAnOwnerSurviveALeaderOfAnEarlierRelease() {
     first.moveSlots(SLOTS, second);
     second.moveSlots(SLOTS, third);
@@ -344,7 +380,6 @@ class SlotOwnerTest {
   }
 
   @Test
-  @ExpectedToFail("a source cannot tell a confirmation without it from an acquisition")
   void returningLostSourceKeepsReleasedRowsThatTheOwnerNeverAcquired() {
     moveAndOverwrite(second);
     releaseWithoutAcquisition(second, first);

@@ -168,7 +168,7 @@ class SlotRecoveryTest {
   }
 
   @Test
-  void releaseEndsOnceAnotherGroupHasAdoptedItsSlots() {
+  void releasedRowsStayIfAnotherGroupHasAdoptedTheSlotsWithoutThem() {
     int emptyEntryCount = target.replica.log.size();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     target.forceRecover(emptyEntryCount);
@@ -179,8 +179,18 @@ class SlotRecoveryTest {
     cluster.isolateGroups(source);
     assertThat(third.claimSlots(SLOTS, source.id).accepted()).isTrue();
     cluster.isolateGroups();
+    cluster.runFor(Duration.ofSeconds(36));
+    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
+
+    deleteRetainedRows();
     cluster.finishMoves();
     assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  private void deleteRetainedRows() {
+    RequestResult result =
+        cluster.awaitResult(callback -> source.mover.resolveDisputes(List.of(), callback));
+    assertThat(result.detail()).contains("deletes its rows");
   }
 
   @Test
@@ -249,6 +259,7 @@ class SlotRecoveryTest {
 
     target.mover.handleRequest(copies.getFirst(), _ -> {});
     assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
+    cluster.finishMoves();
   }
 
   @Test
@@ -262,6 +273,9 @@ class SlotRecoveryTest {
     source.forceRecover(source.replica.log.size());
     cluster.isHeld = _ -> false;
     assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
+    // The target has adopted its copy without the source's proof that it is complete.
+    deleteRetainedRows();
+    cluster.finishMoves();
   }
 
   private void assertTargetKeepsAdoptedAndRemainingRows(SlotSet remainingSlots) {
@@ -269,7 +283,6 @@ class SlotRecoveryTest {
     assertThat(target.call("GET {t}")).isEqualTo("new");
     assertThat(target.claimSlots(remainingSlots).detail()).endsWith("with 1 keys");
     assertThat(target.call("GET {s}")).isEqualTo("kept");
-    cluster.finishMoves();
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.consensus.model.ClusterId;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The result of {@code status}; its JSON form is the output of {@code status --json}. */
 public record ClusterStatus(
@@ -21,6 +23,22 @@ public record ClusterStatus(
         (int) groups.stream().filter(GroupStatus::available).count(),
         (int) groups.stream().filter(GroupStatus::healthy).count(),
         ProblemAnalysis.listProblems(groups),
+        groups);
+  }
+
+  /** Returns a copy that also lists the released slots in {@code views} that need attention. */
+  public ClusterStatus withSlotProblems(List<GroupView> views) {
+    List<Problem> allProblems =
+        Stream.concat(problems.stream(), ReleaseAnalysis.listProblems(views).stream())
+            .sorted(Comparator.comparing(Problem::kind))
+            .toList();
+    return new ClusterStatus(
+        cluster,
+        clusterId,
+        groupCount,
+        availableGroupCount,
+        healthyGroupCount,
+        allProblems,
         groups);
   }
 

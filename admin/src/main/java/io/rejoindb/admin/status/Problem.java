@@ -27,6 +27,7 @@ public record Problem(
     UNAVAILABLE,
     UNKNOWN,
     NO_SPARE_VOTER,
+    UNACQUIRED_SLOTS,
     FAILING_REQUESTS,
     SLOW,
     REFUSED,
@@ -36,6 +37,7 @@ public record Problem(
     UNPROVEN,
     LEARNER,
     LOW_DISK_SPACE,
+    RETAINED_ROWS,
     TOKEN_LIMIT,
     EXPIRING_CERTIFICATE;
 

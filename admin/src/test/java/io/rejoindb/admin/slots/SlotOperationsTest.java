@@ -14,8 +14,10 @@ import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.admin.status.Problem;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
@@ -36,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves of slots 0-9 from group 0, of three groups with scripted leaders. */
 class SlotOperationsTest {
@@ -301,9 +302,6 @@ class SlotOperationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The status does not compare a release with the ownership of its target",
-      withExceptions = AssertionError.class)
   void statusReportsSlotsThatAreReleasedButNotAcquired() {
     setSourceOwnership(
         source
@@ -312,7 +310,33 @@ class SlotOperationsTest {
             .assignSlots(SLOTS, 1, TARGET)
             .withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
 
-    assertThat(cluster.client.getStatus().problems()).isNotEmpty();
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.UNACQUIRED_SLOTS);
+  }
+
+  @Test
+  void statusReportsReleasedRowsOnlyIfTheOwnerHasALaterGeneration() {
+    setSourceOwnership(
+        source
+            .slots
+            .ownership()
+            .assignSlots(SLOTS, 1, TARGET)
+            .withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
+    setTargetEpoch(1);
+    assertThat(cluster.client.getStatus().problems()).isEmpty();
+
+    setTargetEpoch(SlotAssignment.startGeneration(1, 1));
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.RETAINED_ROWS);
+  }
+
+  private void setTargetEpoch(long epoch) {
+    SlotOwnership ownership =
+        SlotOwnership.createInitial(cluster.config.getLayout().getInitialSlots(TARGET));
+    cluster.getProcess("orders-1-0").slots =
+        new SlotsReport(TARGET, true, ownership.assignSlots(SLOTS, epoch, null), List.of());
   }
 
   private void emptyTarget() {

@@ -20,6 +20,9 @@ final class ExpiryIndex {
 
   private static final byte[] LOWEST_KEY = {};
 
+  /** The open scans, whose bounds must cover the added rows. */
+  final List<SlotExpiryScan> slotScans = new ArrayList<>();
+
   private final RowOverlay overlay;
 
   /**
@@ -52,7 +55,18 @@ final class ExpiryIndex {
       RowKey indexKey = RowKeys.forExpiry(newTime, key);
       overlay.putRow(indexKey, new byte[0]);
       includeKey(indexKey);
+      for (int index = 0; index < slotScans.size(); index++) {
+        slotScans.get(index).includeRow(indexKey, key);
+      }
     }
+  }
+
+  RowKey getLowerBound() {
+    return lowerBound;
+  }
+
+  static RowRange createSearchRange(RowKey startKey, long timeMillis) {
+    return new RowRange(startKey, RowKeys.forExpiry(timeMillis + LOOKAHEAD_MILLIS, LOWEST_KEY));
   }
 
   /** Makes this the index of a fork, whose lower bound covers only the rows that it adds. */
@@ -62,6 +76,7 @@ final class ExpiryIndex {
 
   void includeRowsOf(ExpiryIndex forkIndex) {
     includeKey(forkIndex.lowerBound);
+    slotScans.forEach(scan -> scan.includeRowsFrom(forkIndex.lowerBound));
   }
 
   void includeSkippedRows() {
@@ -78,8 +93,7 @@ final class ExpiryIndex {
   /** Returns those of the first keys that expire by {@code timeMillis} whose slots are served. */
   List<byte[]> findExpiredKeys(long timeMillis, SlotOwnership ownership) {
     List<byte[]> keys = new ArrayList<>();
-    RowRange range =
-        new RowRange(lowerBound, RowKeys.forExpiry(timeMillis + LOOKAHEAD_MILLIS, LOWEST_KEY));
+    RowRange range = createSearchRange(lowerBound, timeMillis);
     try (RowCursor rows = overlay.openCursor(range, ScanOrder.ASCENDING)) {
       boolean hasRow = rows.advance();
       // The bound moves last, so that a search that misses the cache is repeated on the same range.

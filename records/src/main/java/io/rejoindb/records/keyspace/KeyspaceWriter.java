@@ -182,11 +182,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     }
   }
 
-  /** Returns false if no record of a served slot has expired by the logged clock. */
-  public boolean mayHaveExpiredKeys() {
-    return expiryIndex.getEarliestTime() <= metadata.clockMillis;
-  }
-
   /** Returns whether rows of an earlier format may be left for {@link #advanceMigration}. */
   public boolean isMigrating() {
     return isMigrating;

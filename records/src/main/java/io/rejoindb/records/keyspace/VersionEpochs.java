@@ -109,6 +109,11 @@ public final class VersionEpochs {
     }
   }
 
+  /** Returns the first version of the range after that of {@code version}. */
+  public static long getNextRangeStart(long version) {
+    return (getEpoch(version) + 1L) << EPOCH_SHIFT;
+  }
+
   private static int getEpoch(long version) {
     return (int) (version >>> EPOCH_SHIFT);
   }

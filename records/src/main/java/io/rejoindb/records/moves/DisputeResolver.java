@@ -21,20 +21,28 @@ final class DisputeResolver {
   private final MoveContext context;
   private final SlotOwnership initialOwnership;
   private final Consumer<RequestResult> callback;
+  private final Consumer<RequestResult> onNoDispute;
+  private final GroupSurvey survey;
   private SlotSet slots;
 
-  DisputeResolver(MoveContext context, Consumer<RequestResult> callback) {
+  /** If no slot is disputed, {@code onNoDispute} gets the refusal instead of {@code callback}. */
+  DisputeResolver(
+      MoveContext context,
+      List<GroupId> lostGroups,
+      Consumer<RequestResult> callback,
+      Consumer<RequestResult> onNoDispute) {
     this.context = context;
     initialOwnership = context.getCommittedOwnership();
     slots = context.writer.getDisputedSlots();
     this.callback = callback;
+    this.onNoDispute = onNoDispute;
+    survey =
+        new GroupSurvey(
+            context, initialOwnership.getOwnedSlots(), lostGroups::contains, this::handleReports);
   }
 
   /** After an accepted result, the group may need the confirmation that releases the slots. */
-  void start(List<GroupId> lostGroups, long timeoutNanos) {
-    GroupSurvey survey =
-        new GroupSurvey(
-            context, initialOwnership.getOwnedSlots(), lostGroups::contains, this::handleReports);
+  void start(long timeoutNanos) {
     survey.start(timeoutNanos, reason -> callback.accept(RequestResult.reject(reason)));
   }
 
@@ -47,10 +55,13 @@ final class DisputeResolver {
                   DisputeMonitor.findDuplicatedSlots(initialOwnership, own, report.ownership())));
     }
     RequestResult refusal = findRefusal(own, reports);
-    if (refusal == null) {
-      raiseEpochs(reports, 0);
-    } else {
+    if (refusal != null) {
       callback.accept(refusal);
+    } else if (slots.isEmpty()) {
+      onNoDispute.accept(
+          RequestResult.reject("group %s has no disputed slots".formatted(context.group)));
+    } else {
+      raiseEpochs(reports, 0);
     }
   }
 
@@ -102,9 +113,7 @@ final class DisputeResolver {
           "a group is confirming its slots, or group %s is moving some; run again afterwards"
               .formatted(context.group));
     }
-    return slots.isEmpty()
-        ? RequestResult.reject("group %s has no disputed slots".formatted(context.group))
-        : null;
+    return null;
   }
 
   private RequestResult resolveDisputes(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
@@ -123,8 +132,10 @@ final class DisputeResolver {
       }
     }
     long highestEpoch = OwnershipConfirmer.findHighestEpoch(context, reports, kept);
-    keyspace.setOwnership(
-        own.assignSlots(kept, SlotAssignment.computeAdoptionEpoch(highestEpoch), null), slots);
+    long epoch =
+        OwnershipConfirmer.chooseGeneration(
+            context, survey, reports, SlotAssignment.computeAdoptionEpoch(highestEpoch));
+    keyspace.setOwnership(own.assignSlots(kept, epoch, null), slots);
     return RequestResult.accept("the disputes about slots %s have ended".formatted(slots));
   }
 }

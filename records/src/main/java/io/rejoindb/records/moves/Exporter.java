@@ -1,10 +1,12 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotExpiryScan;
 import io.rejoindb.records.serving.WriterHandle;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +49,9 @@ final class Exporter implements CopyStream.Listener {
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private long lagLimitNanos = INITIAL_LAG_LIMIT_NANOS;
   private boolean isFreezeRequested;
+
+  /** The slots for which a claimant has compared the released rows with its own copy. */
+  private SlotSet comparedSlots = SlotSet.EMPTY;
 
   Exporter(MoveContext context, SlotMove move) {
     this.context = context;
@@ -115,6 +120,15 @@ final class Exporter implements CopyStream.Listener {
     }
   }
 
+  /**
+   * A claimant has found no conflict with the report of this group, and may adopt {@code slots}.
+   */
+  void recordClaim(SlotSet slots) {
+    if (move.step() == SlotMove.Step.RELEASED) {
+      comparedSlots = comparedSlots.union(slots);
+    }
+  }
+
   void stop() {
     attemptNumber++;
     if (survey != null) {
@@ -140,7 +154,10 @@ final class Exporter implements CopyStream.Listener {
     }
     if (lagNanos <= lagLimitNanos) {
       isFreezeRequested = true;
-      freezeSlots(context.writer.openQueue(), move);
+      freezeSlots(
+          context.writer.openQueue(),
+          move,
+          new SlotExpiryScan(context.writer.getKeyspace(), move.slots()));
     } else {
       raiseLagLimit(1.05);
     }
@@ -153,6 +170,11 @@ final class Exporter implements CopyStream.Listener {
       contactTarget();
     } else if (frozen.step() == SlotMove.Step.FROZEN
         && state.readyFreezeNumber() == frozen.freezeNumber()) {
+      String dispute = context.findDispute(frozen.slots());
+      if (dispute != null) {
+        onRejected(new MoveReply.Refused(dispute));
+        return;
+      }
       context.updateMove(
           frozen, keyspace -> SlotTransfers.releaseSlots(keyspace, frozen, state.keyCount()));
     }
@@ -177,10 +199,13 @@ final class Exporter implements CopyStream.Listener {
   private void contactTarget() {
     stop();
     long attempt = attemptNumber;
+    String dispute = context.findDispute(move.slots());
     if (move.isYielded()) {
       surveyOwners();
     } else if (move.step() == SlotMove.Step.RELEASED) {
       sendRequest(new MoveRequest.Acquire(move), attempt);
+    } else if (dispute != null) {
+      onRejected(new MoveReply.Refused(dispute));
     } else {
       createImportRequest(context, move, false, request -> sendRequest(request, attempt));
     }
@@ -223,22 +248,31 @@ final class Exporter implements CopyStream.Listener {
 
   /**
    * No import will complete, so the rows stay for a claim until other groups own the slots, in an
-   * epoch that is not older than the rows.
+   * epoch that continues the rows. Otherwise they stay until {@link RetainedRows} deletes them.
    */
   private void dropIfOwnedElsewhere(List<MoveReply.Report> reports) {
     SlotSet ownedElsewhere =
         reports.stream()
             .map(MoveReply.Report::ownership)
             .filter(ownership -> !ownership.needsConfirmation())
-            .map(ownership ->
-                ownership.selectSlots(
-                    assignment -> assignment.isOwned() && assignment.epoch() >= move.getRowEpoch()))
+            .map(this::findSupersededSlots)
             .reduce(SlotSet.EMPTY, SlotSet::union);
     if (ownedElsewhere.containsAll(move.slots())) {
       startDrop(move);
     } else {
       retryAfter(SURVEY_INTERVAL_NANOS);
     }
+  }
+
+  private SlotSet findSupersededSlots(SlotOwnership owner) {
+    long rowEpoch = move.getRowEpoch();
+    return owner
+        .selectSlots(assignment -> SlotAssignment.continuesRows(assignment.epoch(), rowEpoch))
+        .union(
+            owner
+                .selectSlots(assignment -> assignment.epoch() >= rowEpoch)
+                .intersect(comparedSlots))
+        .intersect(owner.getOwnedSlots());
   }
 
   private void startDrop(SlotMove released) {
@@ -267,25 +301,27 @@ final class Exporter implements CopyStream.Listener {
   }
 
   /**
-   * Freezes the slots in an entry that has no expired key left. The target's clock may be behind,
-   * and would bring such a key back.
+   * Freezes the slots in an entry in which they have no expired key left. The target's clock may be
+   * behind, and would bring such a key back.
    */
-  private void freezeSlots(WriterHandle.TaskQueue queue, SlotMove exporting) {
+  private void freezeSlots(WriterHandle.TaskQueue queue, SlotMove exporting, SlotExpiryScan scan) {
     queue.addTask(keyspace -> {
       if (!exporting.equals(keyspace.getOwnership().findMove(exporting.id()))) {
+        scan.close();
         return;
       }
-      if (keyspace.mayHaveExpiredKeys()) {
+      if (scan.mayHaveExpiredKeys()) {
         long clockMillis = keyspace.getLoggedClockMillis();
         queue.addTask(_ -> {
-          keyspace.findExpiredKeys(clockMillis).forEach(queue::addLookup);
-          freezeSlots(queue, exporting);
+          scan.findExpiredKeys(clockMillis).forEach(queue::addLookup);
+          freezeSlots(queue, exporting, scan);
         });
         return;
       }
       keyspace.getChunks().endStagingIn(exporting.slots());
       SlotMove frozen = exporting.withStep(SlotMove.Step.FROZEN, exporting.freezeNumber() + 1);
       SlotTransfers.putMove(keyspace, frozen);
+      scan.close();
       context.runAfterCommit(() -> {});
       scheduleThaw(frozen);
     });

@@ -73,6 +73,10 @@ final class GroupSurvey {
     return skippedGroups.contains(group);
   }
 
+  boolean hasSkippedLostGroup() {
+    return skippedGroups.stream().anyMatch(isLost);
+  }
+
   void cancel() {
     isCancelled = true;
   }

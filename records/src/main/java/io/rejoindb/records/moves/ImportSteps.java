@@ -1,9 +1,12 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -64,6 +67,17 @@ final class ImportSteps {
           "group %s has a conflicting claim to slots %s; run verify"
               .formatted(context.group, move.slots()));
     }
+    for (SlotClaim hint : context.listOwnerHints()) {
+      // A source that was named as lost may not have heard of the claim yet.
+      SlotSet claimed = move.slots().intersect(new SlotSet(List.of(hint.slots())));
+      if (!claimed.isEmpty()
+          && hint.epoch() > move.epoch()
+          && !hint.owner().equals(move.peer())
+          && !context.port.isRemoved(hint.owner())) {
+        return new MoveReply.Refused(
+            "group %s owns slots %s too; run verify".formatted(hint.owner(), claimed));
+      }
+    }
     long windowMillis = keyspace.getTokens().getPolicy().window().toMillis();
     if (windowMillis < request.tokenWindowMillis()) {
       return new MoveReply.Refused(
@@ -102,7 +116,8 @@ final class ImportSteps {
     }
     return keyspace
             .getOwnership()
-            .selectSlots(assignment -> assignment.epoch() >= released.epoch())
+            .selectSlots(
+                assignment -> SlotAssignment.continuesRows(assignment.epoch(), released.epoch()))
             .containsAll(released.slots())
         ? MoveReply.Status.ACQUIRED
         : Importer.describeImport(keyspace, released.id());

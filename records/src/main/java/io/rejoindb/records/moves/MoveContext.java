@@ -9,7 +9,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.serving.WriterHandle;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,7 +29,10 @@ final class MoveContext {
   /** The slots that this leader is trying to adopt. */
   SlotSet claimedSlots = SlotSet.EMPTY;
 
-  /** The version after which the adoption of {@link #claimedSlots} will continue, or 0. */
+  /**
+   * The version after which a confirmation, or the adoption of {@link #claimedSlots}, will
+   * continue, or 0.
+   */
   long reservedVersion;
 
   private int storedGroupIdLimit;
@@ -128,15 +130,11 @@ final class MoveContext {
     return port.listOwnerHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
   }
 
-  MoveReply.Report createReport() {
-    return createReport(SlotRows.getLastVersion(writer.getKeyspace()));
-  }
-
   MoveRequest.Survey createSurvey() {
     return new MoveRequest.Survey(createReport(reservedVersion));
   }
 
-  private MoveReply.Report createReport(long lastVersion) {
+  MoveReply.Report createReport(long lastVersion) {
     return new MoveReply.Report(group, getHistory(), committedOwnership, claimedSlots, lastVersion);
   }
 
@@ -145,9 +143,15 @@ final class MoveContext {
     if (port.isRemoved(target)) {
       return "group %s was removed; update the group-changes file".formatted(target);
     }
+    String dispute = findDispute(slots);
+    return dispute != null ? dispute : findRefusal();
+  }
+
+  /** Returns which of {@code slots} another group owns too, or null if there are none. */
+  @Nullable String findDispute(SlotSet slots) {
     SlotSet disputed = writer.getDisputedSlots().intersect(slots);
     return disputed.isEmpty()
-        ? findRefusal()
+        ? null
         : "another group owns slots %s too; run verify".formatted(disputed);
   }
 

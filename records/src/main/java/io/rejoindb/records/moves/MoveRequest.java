@@ -38,7 +38,8 @@ public sealed interface MoveRequest {
 
   /**
    * Asks for a group's committed ownership, and tells it that of the {@code sender}. If the sender
-   * claims slots, the receiver continues after its {@code lastVersion}.
+   * claims slots, the receiver continues after its {@code lastVersion}. If it confirms its slots,
+   * the receiver stores that version for later claims.
    */
   record Survey(MoveReply.Report sender) implements MoveRequest {}
 

@@ -58,6 +58,7 @@ final class MoveSession {
       context.storeGroupIdLimit(() -> {});
       if (context.writer.getSession().history().isRestored()) {
         context.writer.openQueue().addTask(Retirement::cancelRetirement);
+        context.writer.openQueue().addTask(AnnouncedVersionRow::advanceRange);
       }
     } else {
       updateDrivers();
@@ -107,22 +108,28 @@ final class MoveSession {
       case MoveRequest.Discard discard ->
           context.commitStep(keyspace -> ImportSteps.discardImport(keyspace, discard), callback);
       case MoveRequest.Survey(MoveReply.Report sender) ->
-          context
-              .writer
-              .openQueue()
-              .addTask(keyspace -> {
-                if (sender.ownership().needsConfirmation()) {
-                  ImportSteps.discardImportsOfEarlierHistories(keyspace, sender);
-                  if (confirmer != null) {
-                    confirmer.addReport(sender);
-                  }
-                }
-                if (!sender.claimedSlots().isEmpty()) {
-                  SlotRows.raiseLastVersion(keyspace, sender.lastVersion());
-                }
-                context.runAfterCommit(() -> callback.accept(context.createReport()));
-              });
+          context.writer.openQueue().addTask(keyspace -> answerSurvey(keyspace, sender, callback));
     }
+  }
+
+  private void answerSurvey(
+      KeyspaceWriter keyspace, MoveReply.Report sender, Consumer<MoveReply> callback) {
+    boolean isClaiming = !sender.claimedSlots().isEmpty();
+    long announcedVersion = isClaiming ? AnnouncedVersionRow.readVersion(keyspace) : 0;
+    if (sender.ownership().needsConfirmation()) {
+      AnnouncedVersionRow.raiseVersion(keyspace, sender.lastVersion());
+      ImportSteps.discardImportsOfEarlierHistories(keyspace, sender);
+      if (confirmer != null) {
+        confirmer.addReport(sender);
+      }
+    }
+    if (isClaiming && sender.lastVersion() > 0) {
+      SlotRows.raiseLastVersion(keyspace, sender.lastVersion());
+      exporters.values().forEach(exporter -> exporter.recordClaim(sender.claimedSlots()));
+    }
+    context.runAfterCommit(() ->
+        callback.accept(
+            context.createReport(Math.max(announcedVersion, SlotRows.getLastVersion(keyspace)))));
   }
 
   void startMove(SlotSet slots, GroupId target, Consumer<RequestResult> callback) {
@@ -178,15 +185,20 @@ final class MoveSession {
   }
 
   void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+    RetainedRows retainedRows = new RetainedRows(context, lostGroups, REQUEST_TIMEOUT_NANOS);
+    Consumer<RequestResult> deleteRows = result -> retainedRows.deleteRows(result, callback);
     Consumer<RequestResult> onResolved =
         result -> {
           if (result.accepted()) {
-            claimSlots(SlotSet.EMPTY, lostGroups, callback);
+            claimSlots(
+                SlotSet.EMPTY,
+                lostGroups,
+                confirmed -> (confirmed.accepted() ? deleteRows : callback).accept(confirmed));
           } else {
             callback.accept(result);
           }
         };
-    new DisputeResolver(context, onResolved).start(lostGroups, REQUEST_TIMEOUT_NANOS);
+    new DisputeResolver(context, lostGroups, onResolved, deleteRows).start(REQUEST_TIMEOUT_NANOS);
   }
 
   /** Once the survey has ended, the confirmation follows without a further condition. */

@@ -118,6 +118,7 @@ final class OwnershipConfirmer {
     if (survey != null) {
       survey.cancel();
     }
+    context.reservedVersion = 0;
     SlotOwnership own = context.getCommittedOwnership();
     SlotSet slots =
         own.moves().stream().map(SlotMove::slots).reduce(own.getOwnedSlots(), SlotSet::union);
@@ -129,6 +130,10 @@ final class OwnershipConfirmer {
             reports -> {
               // A claim in progress may fail, and is no evidence until it has ended.
               if (reports.stream().anyMatch(report -> report.claimedSlots().intersects(slots))) {
+                requireNonNull(survey).startRound();
+              } else if (context.reservedVersion == 0 && !reports.isEmpty()) {
+                // A further round announces it, in case this group is lost later.
+                context.reservedVersion = computeLastVersion(reports);
                 requireNonNull(survey).startRound();
               } else {
                 hasFinishedSurvey = true;
@@ -186,18 +191,36 @@ final class OwnershipConfirmer {
             0));
     SlotOwnership own = keyspace.getOwnership();
     SlotSet kept = own.getOwnedSlots();
-    keyspace.setOwnership(
-        own.assignSlots(kept, findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT, null)
-            .withNeedsConfirmation(false),
-        kept);
+    long epoch =
+        chooseGeneration(
+            context,
+            requireNonNull(survey),
+            reports,
+            findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT);
+    keyspace.setOwnership(own.assignSlots(kept, epoch, null).withNeedsConfirmation(false), kept);
+    SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
+    context.reservedVersion = 0;
+    context.runAfterCommit(() -> {});
+  }
+
+  /** Returns the version after which the confirmed history continues. */
+  private long computeLastVersion(List<MoveReply.Report> reports) {
     // The lost entries may have taken over any group's versions, and issued further ones.
     long versionGap =
         MIN_VERSION_GAP
             + Math.floorMod(
                 context.getHistory().value().getLeastSignificantBits(), MIN_VERSION_GAP);
-    reports.forEach(
-        report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion() + versionGap));
-    context.runAfterCommit(() -> {});
+    return reports.stream()
+        .mapToLong(report -> report.lastVersion() + versionGap)
+        .reduce(SlotRows.getLastVersion(context.writer.getKeyspace()), Math::max);
+  }
+
+  /** Returns {@code epoch}, in a new generation if {@code survey} has skipped a lost group. */
+  static long chooseGeneration(
+      MoveContext context, GroupSurvey survey, List<MoveReply.Report> reports, long epoch) {
+    return survey.hasSkippedLostGroup()
+        ? SlotAssignment.startGeneration(epoch, findHighestEpoch(context, reports, SlotSet.ALL))
+        : epoch;
   }
 
   /** Includes the hints, which are all that is left of a lost group. */

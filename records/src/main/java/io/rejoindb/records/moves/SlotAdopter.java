@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class SlotAdopter {
   private final List<GroupId> lostGroups;
   private final Consumer<RequestResult> callback;
   private final GroupSurvey survey;
+  private long announcedVersion;
 
   SlotAdopter(
       MoveContext context,
@@ -48,7 +50,14 @@ final class SlotAdopter {
    */
   void start(long timeoutNanos) {
     context.claimedSlots = slots;
-    survey.start(timeoutNanos, reason -> finish(RequestResult.reject(reason)));
+    context
+        .writer
+        .openQueue()
+        .addTask(keyspace -> {
+          announcedVersion = AnnouncedVersionRow.readVersion(keyspace);
+          context.writer.execute(
+              () -> survey.start(timeoutNanos, reason -> finish(RequestResult.reject(reason))));
+        });
   }
 
   /**
@@ -65,7 +74,8 @@ final class SlotAdopter {
               .mapToLong(MoveReply.Report::lastVersion)
               .reduce(SlotRows.getLastVersion(context.writer.getKeyspace()), Math::max);
       context.reservedVersion =
-          VersionEpochs.computeAdoptionVersion(lastVersion, context.port.drawMoveId());
+          VersionEpochs.computeAdoptionVersion(
+              Math.max(lastVersion, announcedVersion), context.port.drawMoveId());
       survey.startRound();
     } else {
       countKeys(reports);
@@ -125,8 +135,12 @@ final class SlotAdopter {
       }
     }
     long epoch =
-        SlotAssignment.computeAdoptionEpoch(
-            OwnershipConfirmer.findHighestEpoch(context, reports, slots));
+        OwnershipConfirmer.chooseGeneration(
+            context,
+            survey,
+            reports,
+            SlotAssignment.computeAdoptionEpoch(
+                OwnershipConfirmer.findHighestEpoch(context, reports, slots)));
     SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
@@ -173,16 +187,22 @@ final class SlotAdopter {
       return "owns or claims slots " + owned;
     }
     for (SlotMove move : report.ownership().listMoves(slots)) {
-      SlotSet ownCopies =
-          ownMoves.stream()
-              .filter(own -> hasAllRows(own) && !own.id().equals(move.id()))
-              .filter(own -> !move.hasNewerRowsThan(own))
-              .map(SlotMove::slots)
-              .reduce(SlotSet.EMPTY, SlotSet::union);
       SlotSet shared = move.slots().intersect(slots);
-      if (move.isImport()
-          || (move.step() == SlotMove.Step.RELEASED && !ownCopies.containsAll(shared))) {
+      Predicate<Predicate<SlotMove>> lacksCopy =
+          isOlder ->
+              move.step() == SlotMove.Step.RELEASED
+                  && !ownMoves.stream()
+                      .filter(own -> hasAllRows(own) && !own.id().equals(move.id()))
+                      .filter(isOlder.negate())
+                      .map(SlotMove::slots)
+                      .reduce(SlotSet.EMPTY, SlotSet::union)
+                      .containsAll(shared);
+      if (move.isImport() || lacksCopy.test(move::hasNewerRowsThan)) {
         return "has rows of slots %s; wait for their move, or claim them there".formatted(shared);
+      }
+      if (lacksCopy.test(move::mayHaveNewerRowsThan)) {
+        return "also has rows of slots %s, and an earlier release has not recorded which copy is newer; to choose one, stop the group with the other and name it with --lost-group, which keeps both copies"
+            .formatted(shared);
       }
     }
     return null;

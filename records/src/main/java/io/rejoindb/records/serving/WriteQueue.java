@@ -21,6 +21,9 @@ final class WriteQueue {
   /** Null if nobody waits for the results. Such requests need an entry only for their effects. */
   final @Nullable Listener listener;
 
+  /** Whether every turn goes ahead of the backlogs, which would otherwise starve a slot move. */
+  boolean hasPriority;
+
   /** The work of the requests whose entries are not applied yet. */
   long unappliedWorkBytes;
 

@@ -87,13 +87,13 @@ final class WriteScheduler {
       nonEmptyTaskQueues.remove(queue);
       return false;
     }
-    return !tryThrottleQueue(queue) && backloggedQueues.add(queue);
+    return !tryThrottleQueue(queue) && selectBacklogList(queue).add(queue);
   }
 
   void recordAppliedWork(WriteQueue queue, long workBytes) {
     queue.unappliedWorkBytes -= workBytes;
     if (queue.unappliedWorkBytes < MAX_UNAPPLIED_WORK_BYTES && throttledQueues.remove(queue)) {
-      backloggedQueues.add(queue);
+      selectBacklogList(queue).add(queue);
       onReady.run();
     }
   }
@@ -123,6 +123,10 @@ final class WriteScheduler {
   }
 
   private void addReadyQueue(WriteQueue queue) {
-    (queue.isLight() ? newQueues : backloggedQueues).add(queue);
+    (queue.isLight() ? newQueues : selectBacklogList(queue)).add(queue);
+  }
+
+  private SequencedSet<WriteQueue> selectBacklogList(WriteQueue queue) {
+    return queue.hasPriority ? newQueues : backloggedQueues;
   }
 }

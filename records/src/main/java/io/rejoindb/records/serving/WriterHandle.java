@@ -42,9 +42,16 @@ public final class WriterHandle {
     this.builder = builder;
   }
 
-  /** Tasks that take turns with the connections, and are never refused. Each is atomic. */
+  /**
+   * Tasks that take turns with the connections, ahead of their backlogs, and are never refused.
+   * Each is atomic.
+   */
   public final class TaskQueue {
     private final WriteQueue queue = new WriteQueue(null);
+
+    private TaskQueue() {
+      queue.hasPriority = true;
+    }
 
     /** Adds a task that is rolled back and repeated if it misses the cache. */
     public void addTask(Consumer<KeyspaceWriter> task) {

@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class MoveHost implements MovePort {
   private static final long SPACE_TIMEOUT_MILLIS = 250;
 
+  /** Also ends a request that circles between members with outdated leader hints. */
+  private static final int MAX_RELAYED_REQUEST_COUNT = 128;
+
   private final EventLoop eventLoop;
   private final Executor blockingExecutor;
   private final PeerConnector connector;
@@ -39,6 +43,12 @@ public final class MoveHost implements MovePort {
 
   /** Confined to the event loop. */
   private final Map<MemberAddress, MoveLink> linksByPeer = new HashMap<>();
+
+  /** Confined to the event loop. */
+  private final Map<GroupId, MoveRoute> routesByGroup = new HashMap<>();
+
+  /** Confined to the event loop. */
+  private int relayedRequestCount;
 
   private volatile @Nullable LocalDisk volume;
 
@@ -69,12 +79,25 @@ public final class MoveHost implements MovePort {
   @Override
   public void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback) {
     eventLoop.execute(() -> {
-      MemberAddress leader = findLeader(group);
-      if (leader == null) {
+      List<MemberAddress> members = topology.getMembers(group);
+      if (members.isEmpty()) {
         callback.accept(MoveReply.Status.UNAVAILABLE);
-      } else {
-        getLink(leader, () -> leader.equals(findLeader(group))).sendRequest(request, callback);
+        return;
       }
+      MemberAddress leader = members.getFirst();
+      MoveRoute route = routesByGroup.computeIfAbsent(group, _ -> new MoveRoute());
+      MemberAddress peer = route.selectPeer(members, System.nanoTime());
+      MoveLink link = getLink(peer, () -> leader.equals(findLeader(group)));
+      link.sendRequest(
+          request,
+          reply -> {
+            // A member of an earlier release relays nothing, and answers UNAVAILABLE.
+            if (reply == MoveReply.Status.UNAVAILABLE
+                && (link.isClosed() || !peer.equals(leader))) {
+              route.recordFailure(peer);
+            }
+            callback.accept(reply);
+          });
     });
   }
 
@@ -128,11 +151,34 @@ public final class MoveHost implements MovePort {
 
   private void handleRequest(SlotMover mover, MoveRequest request, Consumer<MoveReply> callback) {
     LocalDisk disk = volume;
+    LeaderHint leader = topology.findOwnLeader();
     if (request instanceof MoveRequest.MeasureSpace && disk != null) {
       measureSpace(disk).thenAccept(callback);
-    } else {
+    } else if (request instanceof MoveRequest.MeasureSpace
+        || leader == null
+        || leader.name().equals(topology.getSelf().name())) {
       mover.handleRequest(request, callback);
+    } else {
+      eventLoop.execute(() ->
+          relayRequest(new MemberAddress(leader.name(), leader.address()), request, callback));
     }
+  }
+
+  /** Serves a sender that cannot reach {@code leader}, or does not know it yet. */
+  private void relayRequest(
+      MemberAddress leader, MoveRequest request, Consumer<MoveReply> callback) {
+    if (relayedRequestCount == MAX_RELAYED_REQUEST_COUNT) {
+      callback.accept(MoveReply.Status.UNAVAILABLE);
+      return;
+    }
+    relayedRequestCount++;
+    getLink(leader, () -> leader.equals(findLeader(topology.getOwnGroup())))
+        .sendRequest(
+            request,
+            reply -> {
+              relayedRequestCount--;
+              callback.accept(reply);
+            });
   }
 
   private CompletableFuture<MoveReply.FreeSpace> measureSpace(LocalDisk disk) {

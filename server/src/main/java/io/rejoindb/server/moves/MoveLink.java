@@ -26,8 +26,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to another group's leader, or to a replica of this group. Each frame is a request
- * number and a message; replies come in any order. Confined to the core's event loop.
+ * A connection to a replica of another group or of this one. Each frame is a request number and a
+ * message; replies come in any order. Confined to the core's event loop.
  */
 final class MoveLink {
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -94,6 +94,10 @@ final class MoveLink {
     callbacks.put(++lastNumber, callback);
     unsentFrames.add(new Frame<>(lastNumber, request));
     sendFrames();
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   void closeIfStale() {

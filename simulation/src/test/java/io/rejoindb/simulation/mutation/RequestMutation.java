@@ -208,7 +208,7 @@ enum RequestMutation {
       "isReady || move.step() == SlotMove.Step.RELEASED",
       "isReady"),
   MOVE_CLAIM_IGNORES_NEWER_ROWS(
-      "NewestCopyIsServed", "moves.SlotAdopter", "!move.hasNewerRowsThan(own)", "true"),
+      "NewestCopyIsServed", "moves.SlotAdopter", "isOlder.negate()", "_ -> true"),
   MOVE_IS_A_CHANGE_IN_THE_FEED(
       "FeedReproducesTheStore",
       "keyspace.SlotRows",

@@ -1,0 +1,170 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.records.store.RowFamily;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What remains of a group's rows, moves and versions after it was named as lost. */
+class ReturnedGroupTest {
+  private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+  private static final Duration SURVEY_INTERVALS = Duration.ofSeconds(12);
+
+  private final SteppedCluster cluster =
+      new SteppedCluster(3, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  private final Group first = cluster.groups.get(0);
+  private final Group lost = cluster.groups.get(1);
+  private final Group third = cluster.groups.get(2);
+  private final int initialEntryCount;
+
+  ReturnedGroupTest() {
+    first.replica.start("SET {t} old");
+    initialEntryCount = first.replica.log.size();
+    first.moveSlots(SLOTS, lost);
+    lost.call("SET {t} new");
+  }
+
+  @Test
+  void keepsReleasedRowsAfterTheOlderOnesHaveMovedOn() {
+    releaseSlots(first);
+    confirmOlderRows();
+    first.startMove(SLOTS, third);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(third.call("GET {t}")).isEqualTo("old");
+
+    restartLostGroup();
+    assertThat(lost.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  @Test
+  void keepsItsNewerRowsThroughAForcedRecovery() {
+    confirmOlderRows();
+    lost.forceRecover(lost.replica.log.size());
+
+    restartLostGroup();
+    assertThat(lost.call("GET {t}")).endsWith("MOVED 0");
+    assertThat(lost.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  @Test
+  void administratorDeletesTheRetainedRows() {
+    releaseSlots(first);
+    confirmOlderRows();
+    restartLostGroup();
+
+    assertThat(resolveDisputes(lost).detail()).contains("deletes its rows of slots " + SLOTS);
+    cluster.finishMoves();
+    assertThat(lost.replica.countRows(RowFamily.RECORD)).isZero();
+    assertThat(first.call("GET {t}")).isEqualTo("old");
+  }
+
+  @Test
+  void administratorServesTheRetainedRows() {
+    releaseSlots(first);
+    confirmOlderRows();
+    restartLostGroup();
+
+    cluster.isolateGroups(first);
+    assertThat(lost.claimSlots(SLOTS, first.id).detail()).endsWith("with 1 keys");
+    cluster.isolateGroups();
+    assertThat(resolveDisputes(first).accepted()).isTrue();
+    cluster.finishMoves();
+    assertThat(lost.call("GET {t}")).isEqualTo("new");
+    assertThat(first.call("GET {t}")).endsWith("MOVED 1");
+  }
+
+  @Test
+  void resolutionKeepsReleasedRowsWithoutAnOwner() {
+    releaseSlots(first);
+
+    assertThat(resolveDisputes(lost).accepted()).isFalse();
+    assertThat(lost.getOwnership().moves())
+        .extracting(SlotMove::step)
+        .containsExactly(SlotMove.Step.RELEASED);
+  }
+
+  @Test
+  void abortsAnUndecidedMoveOfClaimedSlots() {
+    cluster.isHeld =
+        message -> message.request() instanceof MoveRequest.Import start && !start.isDryRun();
+    assertThat(lost.startMove(SLOTS, third).accepted()).isTrue();
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.messages.clear();
+    cluster.isolateGroups(lost);
+    assertThat(first.claimSlots(SLOTS, lost.id).accepted()).isTrue();
+    first.publishHints();
+
+    restartLostGroup();
+    assertThat(third.getOwnership().assignments()).isEmpty();
+    assertThat(lost.getOwnership().aborts())
+        .extracting(SlotOwnership.Abort::reason)
+        .singleElement()
+        .asString()
+        .contains("owns slots " + SLOTS);
+  }
+
+  @Test
+  void versionsExceedThoseOfALostGroupThatHadBeenRecovered() {
+    recoverLostGroupTwice();
+
+    assertClaimRaisesVersions();
+  }
+
+  @Test
+  void versionsExceedThoseOfALostGroupThatHadBeenRecoveredAndRestored() {
+    recoverLostGroupTwice();
+    cluster.groups.forEach(group -> group.restoreBackup(group.replica.log.size()));
+
+    assertClaimRaisesVersions();
+  }
+
+  private void recoverLostGroupTwice() {
+    for (int count = 0; count < 2; count++) {
+      lost.forceRecover(lost.replica.log.size());
+      lost.call("GET {t}");
+    }
+  }
+
+  private void assertClaimRaisesVersions() {
+    lost.call("SET {t} last");
+    long lostVersion = Long.parseLong(lost.call("RJ.VERSION {t}"));
+    cluster.isolateGroups(lost);
+    assertThat(third.claimSlots(SLOTS, lost.id).accepted()).isTrue();
+
+    third.call("SET {t} claimed");
+    assertThat(Long.parseLong(third.call("RJ.VERSION {t}"))).isGreaterThan(lostVersion);
+  }
+
+  private void releaseSlots(Group target) {
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    lost.startMove(SLOTS, target);
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(cluster.isHeld));
+    lost.replica.runUntilIdle();
+  }
+
+  private void confirmOlderRows() {
+    cluster.isolateGroups(lost);
+    cluster.messages.clear();
+    first.forceRecover(initialEntryCount);
+    assertThat(first.claimSlots(SlotSet.EMPTY, lost.id).accepted()).isTrue();
+  }
+
+  private void restartLostGroup() {
+    cluster.isolateGroups();
+    lost.replica.restartSession();
+    cluster.runFor(SURVEY_INTERVALS);
+  }
+
+  private RequestResult resolveDisputes(Group group) {
+    return cluster.awaitResult(callback -> group.mover.resolveDisputes(List.of(), callback));
+  }
+}
