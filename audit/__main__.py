@@ -19,6 +19,13 @@ from .run import run_audit
 
 REPOSITORY_ROOT = pathlib.Path(__file__).resolve().parent.parent
 PORTS_PER_RUN = 150
+# The witness count and the value of recovery.trust_witness.
+CONFIGURATIONS = {
+    "without-witness": (0, False),
+    "with-witness": (1, False),
+    "with-trusted-witness": (1, True),
+}
+PORT_COUNT = len(CONFIGURATIONS) * PORTS_PER_RUN
 FAULTS = {
     fault.__name__: fault
     for module in (faults, bulk_faults, clock_faults, small_disk)
@@ -30,7 +37,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="orders faults")
     parser.add_argument(
-        "--base-port", type=int, default=23000, help=f"the first of {2 * PORTS_PER_RUN} ports"
+        "--base-port", type=int, default=23000, help=f"the first of {PORT_COUNT} ports"
     )
     parser.add_argument("--directory", help="where to create the temporary directory")
     parser.add_argument(
@@ -46,7 +53,7 @@ def parse_arguments():
 
 
 def check_ports_are_free(base_port):
-    for port in range(base_port, base_port + 2 * PORTS_PER_RUN):
+    for port in range(base_port, base_port + PORT_COUNT):
         try:
             socket.create_server(("127.0.0.1", port)).close()
         except OSError as error:
@@ -62,12 +69,12 @@ def select_faults(names, directory):
     return [fault for fault in selected_faults if fault not in small_disk.FAULTS]
 
 
-def record_and_check(launcher, directory, base_port, witness_count, seed, selected_faults):
+def record_and_check(launcher, directory, base_port, configuration, seed, selected_faults):
     gc.disable()  # The history only grows, and collections would pause every client.
     history = History()
     directory.mkdir()
     try:
-        run_audit(launcher, directory, base_port, witness_count, seed, selected_faults, history)
+        run_audit(launcher, directory, base_port, configuration, seed, selected_faults, history)
     except Exception:
         return False, ["the run did not complete", traceback.format_exc()]
     finally:
@@ -75,8 +82,8 @@ def record_and_check(launcher, directory, base_port, witness_count, seed, select
     return check_history(history)
 
 
-def run_both_configurations(arguments):
-    """Returns the result with and without a witness, by name. Evidence of a failure is kept."""
+def run_all_configurations(arguments):
+    """Returns the result of each configuration, by name. Evidence of a failure is kept."""
     subprocess.run([REPOSITORY_ROOT / "rejoindb", "--version"], check=True)
     check_ports_are_free(arguments.base_port)
     # This launcher never rebuilds, so a source change during the run has no effect.
@@ -84,18 +91,18 @@ def run_both_configurations(arguments):
     root = pathlib.Path(tempfile.mkdtemp(prefix="rejoindb-audit-", dir=arguments.directory))
     print(f"seed {arguments.seed}, directory {root}", flush=True)
     selected_faults = select_faults(arguments.faults, root)
-    with ProcessPoolExecutor(2) as executor:
+    with ProcessPoolExecutor(len(CONFIGURATIONS)) as executor:
         futures = {
             name: executor.submit(
                 record_and_check,
                 launcher,
                 root.resolve() / name,
-                arguments.base_port + witness_count * PORTS_PER_RUN,
-                witness_count,
-                arguments.seed + witness_count,
+                arguments.base_port + index * PORTS_PER_RUN,
+                configuration,
+                arguments.seed + index,
                 selected_faults,
             )
-            for witness_count, name in enumerate(["without-witness", "with-witness"])
+            for index, (name, configuration) in enumerate(CONFIGURATIONS.items())
         }
         results = {name: future.result() for name, future in futures.items()}
     if all(has_passed for has_passed, _ in results.values()):
@@ -108,7 +115,7 @@ def main():
     if arguments.check:
         results = {arguments.check: check_history(History.load_from(arguments.check))}
     else:
-        results = run_both_configurations(arguments)
+        results = run_all_configurations(arguments)
     for name, (has_passed, lines) in results.items():
         print(f"\n{name}: {'passed' if has_passed else 'FAILED'}", *lines, sep="\n  ")
     return 0 if all(has_passed for has_passed, _ in results.values()) else 1

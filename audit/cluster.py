@@ -44,6 +44,10 @@ class Cluster:
         self._environment = clock_faults.build_library(directory)
 
     @property
+    def trusts_witness(self):
+        return "trust_witness = true" in (self.directory / "cluster.toml").read_text().splitlines()
+
+    @property
     def has_witness(self):
         return WITNESS_NAME in self.ports
 

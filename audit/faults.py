@@ -241,11 +241,11 @@ def lose_member(injector):
     cluster = injector.cluster
     *survivors, lost_name = injector.list_leader_first()
     cluster.stop_members([*survivors, lost_name, *injector.list_witnesses()])
-    if cluster.has_witness:
+    if cluster.trusts_witness:
         injector.start_in_random_order([*survivors, WITNESS_NAME])
     else:
         with injector.expect_no_service("recovery_waits", survivors):
-            injector.start_in_random_order(survivors)
+            injector.start_in_random_order(survivors + injector.list_witnesses())
             injector.wait_in_refusal(survivors)
         cluster.run_tool("declare-lost", lost_name)
     injector.wait_for_write()

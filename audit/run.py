@@ -16,10 +16,10 @@ RESTORED_PORT_OFFSET = 100
 EXPECTED_EXIT_CODES = (0, -signal.SIGKILL, faults.SUPERSEDED_EXIT_CODE)
 
 
-def run_audit(launcher, directory, base_port, witness_count, seed, selected_faults, history):
+def run_audit(launcher, directory, base_port, configuration, seed, selected_faults, history):
     """Adds to `history`, so that the caller has the record even if this raises."""
     backup_directory = directory / "backup"
-    cluster = create_cluster(launcher, directory / "cluster", base_port, witness_count)
+    cluster = create_cluster(launcher, directory / "cluster", base_port, configuration)
     with contextlib.closing(cluster):
         shutil.copy(cluster.directory / "bootstrap.json", directory / "unspent-bootstrap.json")
         cluster.start_members(cluster.ports)
@@ -49,14 +49,17 @@ def run_audit(launcher, directory, base_port, witness_count, seed, selected_faul
         injector.record_observation("no_crash", "unexpected exit codes", [], crash_codes)
 
 
-def create_cluster(launcher, directory, base_port, witness_count):
+def create_cluster(launcher, directory, base_port, configuration):
+    witness_count, trusts_witness = configuration
     options = f"--name audit --groups 2 --witnesses {witness_count} --base-port {base_port}"
     command = [launcher, "config", "create", "--directory", directory, *options.split()]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     config_path = directory / "cluster.toml"
     setting = "[security]\nrequire_authentication = true"
     text = config_path.read_text().replace("[security]", setting)
-    config_path.write_text(text.replace("# trust_witness = false", "trust_witness = true"))
+    if trusts_witness:
+        text = text.replace("# trust_witness = false", "trust_witness = true")
+    config_path.write_text(text)
     return Cluster(launcher, directory)
 
 

@@ -9,9 +9,9 @@ but not while it waited for a witness, for an added name, or for enough usable m
 
 **Fix.** The report says so in each of these waits. A member takes over only if it has none of them itself, so a witness that is down for everybody causes no copying.
 
-**What remains.** A member judges that by the membership in its own log. If only the best log has the entry that makes a silent witness `ABSENT`, and a member is damaged, nobody takes over from a holder that is cut off from a data member.
-The group then waits for the link or the witness. This follows from the code, and was not reproduced.
+A member first judged that only by the membership in its own log. If only the best log had the entry that made a silent witness `ABSENT`, or gave a seat to an added name, nobody took over.
+The report now names the awaited members, and a member that hears them all takes over too.
 
 **Cost.** The takeover starts after the witness delay and five election timeouts, and each member that takes over copies the holder's store and log.
 
-**Tests.** The scenarios `RECOVER_BESIDE_BROKEN_WITNESS_LINK` and `RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK`, and their mutants of `Coordinator` in `MutationTest`.
+**Tests.** The scenarios `RECOVER_BESIDE_BROKEN_WITNESS_LINK`, `RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK` and `RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS`, and their mutants in `MutationTest`.

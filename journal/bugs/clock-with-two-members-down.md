@@ -15,4 +15,4 @@ serving, but two wrong clocks, a minority of five, could then expire keys early.
 same holds while the quickest recent round trips to a majority take over a second.
 
 **Test.** `UncertainTimeTest`. `AgreedTimeTest.keyExpiresOnlyWhenAMajorityHasReachedItsTime` expected the old answers. It now checks that the
-keys still exist once the clocks agree again.
+keys still exist once the clocks agree again. `keyOutlivesTheFastestClockAndATimeToLiveStartsAtIt` keeps the old assertions, with clocks a second apart.

@@ -1,6 +1,6 @@
 # Copies of a whole group serve old data
 
-**Found by** the project's own analysis, and reproduced in the simulator. **Open; no fix is known.**
+**Found by** the project's own analysis, and reproduced in the simulator. **Open, apart from a part of the third way.**
 
 **How it shows.** In three ways, each beyond the fault bound:
 
@@ -16,6 +16,15 @@
 
 Telling them apart needs state that a copy cannot carry, such as a hardware counter or a central service, and the design has neither.
 
-**What is done.** A witness and other groups' watermarks veto an older log whenever they are reachable, and the Java client notices a rollback of what it has seen.
+**A second reading** tried to refute these arguments.
 
-**Test.** `BeyondFaultBoundTest`, whose three cases are expected to fail.
+1. It holds for a single group. With other groups it holds only because a cold start may go without them: copies that can reach no neighbor could be made to wait.
+2. It holds without neighbors. For late neighbors the reason given is wrong: a neighbor answers without a leader, so no two groups would wait for each other. It is a choice, that intact volumes
+   recover while the rest of the cluster is down. A rollback within 6 s of the last write would pass even with the wait.
+3. Refuted for a cluster of several groups, since a declaration is visible damage. The recovery now waits for the other groups, and refuses if their watermark is later.
+   It holds for a single group, and while the serving side has committed nothing that the reachable neighbors know of.
+
+**What is done.** A witness and other groups' watermarks veto an older log whenever they are reachable, and are awaited if a member is damaged. The Java client notices a rollback of what it has seen.
+A snapshot [no longer replaces](snapshot-replaces-committed-entries.md) the data of an original that returns.
+
+**Test.** `BeyondFaultBoundTest`, whose three cases with a single group are expected to fail.

@@ -20,8 +20,14 @@ members, or on three and the witness. So if that witness is intact, three damage
 - *All three are recent copies that match, and the witness is down.* This equals a plain power cut that the witness did not survive. Refusing would make every cold start
   of up to 50 groups depend on one process, so it is a choice, not an impossibility.
 
-`status` tells the operator to look for the volume first. If it is attached later, its entries are set aside, not deleted.
+**A second reading** confirmed the first two arguments for a single group, and refuted three details:
 
-**Cost.** A group with a lost or empty volume and no leader stays down until its witness starts somewhere, on an empty volume if need be.
+- Other groups' watermarks were checked only if those groups happened to run. A recovery with a damaged member now waits for them, so with several groups only the writes of the last 6 s are exposed.
+- A witness that was a learner in the best log was not awaited, although it may have become a voter since. It is now. One that is `ABSENT` there is not, by choice: it may have been down for months.
+- An intact volume that was attached later [could lose its data to a snapshot](snapshot-replaces-committed-entries.md).
+
+`status` tells the operator to look for the volume first. If it is attached later, it is refused or its entries are set aside.
+
+**Cost.** A group with a lost or empty volume and no leader stays down until its witness starts somewhere, on an empty volume if need be, and until other groups answer.
 
 **Tests.** The scenario `START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS` and the mutant `RECOVERY_PRECEDES_WITNESS_VETO`. `DetachedVolumeTest` is expected to fail, and shows the first remaining case.

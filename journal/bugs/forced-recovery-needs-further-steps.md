@@ -6,6 +6,13 @@
 
 **Cause.** A coordinator needs a seat in its own log. No replica knows which sibling history has the writes that matter. The epoch is raised only above the watermarks that arrive before Prepare.
 
-**Open.** No fix has been tried yet. All three are refusals, which keep every volume. The last two end when the operator detaches the sibling's volume, or forces the recovery again.
+**Fix of the first.** The command asks an empty member that has a seat in that log. It adopts the history and copies the log, and the next request forces the recovery from it.
 
-**Test.** The simulator's `ForcedRecoveryTest.recoversIfOnlyAReplacementWithoutASeatHasALog`, and both tests of `RepeatedForcedRecoveryTest`, all expected to fail.
+**Open: the other two.** Both are refusals that keep every volume. They end when the operator detaches the sibling's volume, or forces the recovery again, which loses nothing.
+
+- *Sibling.* If the sibling served last and the majority was rolled back, every process has the same bytes, and that one volume is the only evidence. Going on would turn this refusal into a loss.
+  The member's own volume is unseen as well, and for any other foreign volume the group waits too.
+- *Epoch.* The state equals a rollback of all volumes to an earlier forced history, which the watermark exists to catch. Only waiting for the other groups before Prepare would avoid it.
+  That was rejected: a group could then not be forced beside one that is lost for good.
+
+**Tests.** `ForcedRecoveryTest` in the simulator and in `admin`. Both tests of `RepeatedForcedRecoveryTest` are expected to fail.

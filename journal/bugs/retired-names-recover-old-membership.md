@@ -11,9 +11,15 @@ They recovered the old membership, served an old value, and acknowledged writes 
 beyond its membership and the original layout. It also [waits for the witness](detached-intact-volume.md), whose later position vetoes it.
 Waiting in every recovery was rejected: a spare or retired name in the file would stop a plain cold start.
 
-**What remains.** A group with no intact witness, and no other group that holds its watermark, is still exposed if its addresses come from a template, if every address file in the recovery predates the replacement, if the successor reuses an original name,
-or if every retired name runs on a copy that matches. Closing that needs a record of replacements outside the group's volumes, which every machine receives.
+A template lists no names, and every file may be outdated. So such a recovery also waits until other groups have answered with their watermarks, which lie beyond the replacement.
+They used to be asked for 5 s at most. Sending the successors' names with the answer was rejected: a neighbor that knows a name also has the later watermark, apart from the 5 s between two saves.
+`force-recover` overrides a watermark, so it [does ask for the names](force-recover-misses-successor.md).
 
-**Cost.** Such a recovery also waits for a listed name that is no member, until it runs or is removed from the file. `status` says so.
+**What remains.** The recovery goes on if no intact witness takes part, no address file in it lists the successor, and no other group has a watermark beyond the replacement: there is none, or the power failed within 6 s of it.
+That cannot be closed. In a second run there was no replacement, the power failed when the copy was taken, and one volume is lost. It must recover, and every running process has the same bytes and settings in both.
+If every retired name runs on a volume that matches, the run is one of [copies of a whole group](copies-of-a-group-serve.md).
 
-**Tests.** The scenario `START_RETIRED_MEMBERS` and the mutant `RECOVERY_IGNORES_ADDED_MEMBERS`. `RetiredMembersTest` is expected to fail, and shows the template case.
+**Cost.** A recovery with a damaged member waits for a listed name that is no member, until it runs or is removed from the file. It also waits while all other groups are down or cut off. `status` says so.
+
+**Tests.** The scenarios `START_RETIRED_MEMBERS`, `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` and `RECOVER_BEFORE_OTHER_GROUPS`, the mutants `RECOVERY_IGNORES_ADDED_MEMBERS` and `RECOVERY_PRECEDES_OTHER_GROUPS`,
+and `NeighborDiscoveryTest`. `RetiredMembersTest` is expected to fail, and shows a single group with a template or with outdated files.

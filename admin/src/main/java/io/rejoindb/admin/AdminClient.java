@@ -15,12 +15,16 @@ import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +41,8 @@ public final class AdminClient {
 
   /** Only a whole group's status finds a member that has rejoined at another address. */
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
+
+  private static final int MAX_NAME_SOURCE_COUNT = 15;
 
   private final ClusterConfig config;
   private final ProcessGateway gateway;
@@ -81,10 +87,71 @@ public final class AdminClient {
   public ClusterStatus getStatus(Collection<GroupId> groups) {
     List<GroupView> views = observeGroups(groups);
     return ClusterStatus.create(
-            config.getLayout().name(),
-            config.getClusterId(),
-            views.stream().map(GroupAnalysis::analyze).toList())
+            config.getLayout().name(), config.getClusterId(), analyzeGroups(views))
         .withSlotProblems(views);
+  }
+
+  /** The logs of a group that cannot recover may all predate a {@code replace-member}. */
+  private List<GroupStatus> analyzeGroups(List<GroupView> views) {
+    List<GroupStatus> statuses = views.stream().map(GroupAnalysis::analyze).toList();
+    if (statuses.stream().noneMatch(AdminClient::mayHaveUnknownMembers)) {
+      return statuses;
+    }
+    List<MemberName> addedMembers = fetchAddedMembers(views);
+    if (addedMembers.isEmpty()) {
+      return statuses;
+    }
+    var collector = new StatusCollector(config.getLayout(), gateway);
+    addedMembers.forEach(collector::includeName);
+    Iterator<GroupView> extendedViews =
+        collector
+            .observeGroups(
+                statuses.stream()
+                    .filter(AdminClient::mayHaveUnknownMembers)
+                    .map(GroupStatus::id)
+                    .toList())
+            .iterator();
+    return statuses.stream()
+        .map(status ->
+            mayHaveUnknownMembers(status) ? GroupAnalysis.analyze(extendedViews.next()) : status)
+        .toList();
+  }
+
+  private static boolean mayHaveUnknownMembers(GroupStatus status) {
+    return !status.hasLeader() && status.obstacle() != RecoveryObstacle.Kind.IN_PROGRESS;
+  }
+
+  /**
+   * Returns the names beyond the layout that the processes of {@code views} know, from their
+   * address files and from gossip. An address template lists none.
+   */
+  public List<MemberName> fetchAddedMembers(List<GroupView> views) {
+    List<GroupView.Responder> responders =
+        views.stream().flatMap(view -> view.getResponders().stream()).toList();
+    // Every replica learns the members of every group. The proven ones have the latest gossip.
+    List<Observation> sources =
+        responders.stream()
+            .filter(responder -> responder.report().kind() == MemberKind.DATA)
+            .sorted(Comparator.comparing(responder -> !responder.report().has(Report.Flag.PROVEN)))
+            .map(GroupView.Responder::observation)
+            .limit(MAX_NAME_SOURCE_COUNT)
+            .toList();
+    return Stream.concat(
+            responders.stream().map(responder -> responder.report().addedMembers()),
+            Parallel.map(sources, source -> fetchSlotUsage(source, false)).stream()
+                .flatMap(Optional::stream)
+                .map(SlotUsageReport::addedMembers))
+        .flatMap(List::stream)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Like {@link #observeGroup}, it works while the configuration lacks an added group. */
+  public List<GroupView> observeOtherGroups(GroupId group) {
+    ClusterLayout layout = config.getLayout();
+    return new StatusCollector(layout, gateway)
+        .observeGroups(layout.getGroups().stream().filter(other -> !other.equals(group)).toList());
   }
 
   public GroupStatus getGroupStatus(GroupId group) {

@@ -87,6 +87,11 @@ final class HttpGateway implements ProcessGateway {
   }
 
   @Override
+  public boolean isListed(MemberName name) {
+    return addressBook.isListed(name);
+  }
+
+  @Override
   public Observation observe(MemberName name, Address address) {
     var request = new HttpTransport.Request(Endpoints.STATUS, statusPassword, null, statusTimeout);
     try {

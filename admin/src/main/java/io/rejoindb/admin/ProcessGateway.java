@@ -23,6 +23,11 @@ public interface ProcessGateway {
   /** Returns the configured address of {@code name}, which a template gives for any name. */
   Optional<Address> findAddress(MemberName name);
 
+  /** Returns whether the address file lists {@code name}. */
+  default boolean isListed(MemberName name) {
+    return readAddresses().containsKey(name);
+  }
+
   /** Asks for a process's status. A failure is part of the result. */
   Observation observe(MemberName name, Address address);
 

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.MemberName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,19 +27,21 @@ final class StatusCollector {
 
   private final ClusterLayout layout;
   private final ProcessGateway gateway;
-  private final Map<MemberName, Address> addresses;
+  private final Map<MemberName, @Nullable Address> addresses;
+  private final Set<MemberName> includedNames = new HashSet<>();
   private final Map<Target, Observation> observations = new HashMap<>();
 
   StatusCollector(ClusterLayout layout, ProcessGateway gateway) {
     this.layout = layout;
     this.gateway = gateway;
-    this.addresses = new LinkedHashMap<>(gateway.readAddresses());
+    this.addresses = new LinkedHashMap<MemberName, @Nullable Address>(gateway.readAddresses());
   }
 
-  /** Makes this round also ask {@code name}, if an address is configured for it. */
+  /** Makes this round also observe {@code name}, even if no address is configured for it. */
   void includeName(MemberName name) {
+    includedNames.add(name);
     if (!addresses.containsKey(name)) {
-      gateway.findAddress(name).ifPresent(address -> addresses.put(name, address));
+      addresses.put(name, gateway.findAddress(name).orElse(null));
     }
   }
 
@@ -52,7 +55,21 @@ final class StatusCollector {
         .forEach(view -> view.getSeats().forEach(seat -> includeName(seat.name())));
     List<GroupView> views = observeConfiguredAddresses(groups);
     observeTargets(views.stream().flatMap(view -> findSeatTargets(view).stream()));
-    return views.stream().map(this::addSeatObservations).toList();
+    return views.stream().map(this::addSeatObservations).map(this::removeRetiredNames).toList();
+  }
+
+  /** The template still resolves an initial name whose seat {@code replace-member} gave away. */
+  private GroupView removeRetiredNames(GroupView view) {
+    return new GroupView(
+        view.group(),
+        layout,
+        view.observations().stream()
+            .filter(observation ->
+                observation.status() != null
+                    || observation.isRejected()
+                    || includedNames.contains(observation.name())
+                    || gateway.isListed(observation.name()))
+            .toList());
   }
 
   private List<GroupView> observeConfiguredAddresses(Collection<GroupId> groups) {

@@ -70,6 +70,9 @@ public final class FakeCluster implements ProcessGateway {
   /** Whether a forced recovery ends with a leader of the old history. */
   public boolean cancelsForcedRecovery;
 
+  /** False if the addresses of the initial names come from a template too. */
+  public boolean hasAddressFile = true;
+
   public Predicate<SentAction> acceptsAction = _ -> true;
 
   private final ClusterLayout layout;
@@ -198,6 +201,11 @@ public final class FakeCluster implements ProcessGateway {
   @Override
   public Optional<Address> findAddress(MemberName name) {
     return Optional.ofNullable(addresses.getOrDefault(name, templateAddresses.get(name)));
+  }
+
+  @Override
+  public boolean isListed(MemberName name) {
+    return hasAddressFile && addresses.containsKey(name);
   }
 
   /** Starts a process on an empty volume, whose address only the template gives. */

@@ -18,6 +18,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -55,6 +56,8 @@ public final class FakeProcess {
   public List<MemberHealth> health = List.of();
   public RecentTraffic traffic;
   public ResourceUsage usage;
+  public List<MemberName> addedMembers = List.of();
+  public VolumeOffer offer;
 
   FakeProcess(MemberName name, MemberKind kind, Address address) {
     this.name = name;
@@ -107,12 +110,12 @@ public final class FakeProcess {
         heardLeader,
         List.of(),
         flags,
+        offer,
         null,
-        null,
-        false,
         false,
         false,
         List.of(),
+        addedMembers,
         false);
   }
 

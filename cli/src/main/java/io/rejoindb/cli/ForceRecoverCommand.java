@@ -37,7 +37,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
       names = "--group",
       paramLabel = "ID",
       description =
-          "The group. Repeatable. Default: each group for which status suggests force-recover.")
+          "The group. Repeatable. Default: each group that needs it once the lost members are left out.")
   List<GroupId> groups = new ArrayList<>();
 
   @Option(

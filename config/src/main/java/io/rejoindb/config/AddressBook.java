@@ -110,6 +110,11 @@ public final class AddressBook implements MemberDirectory {
         : Optional.of(Ports.parseAddress(template.replace(NAME_PLACEHOLDER, name.value())));
   }
 
+  /** Returns whether the file lists {@code name}. The template gives an address to any name. */
+  public boolean isListed(MemberName name) {
+    return listedAddresses.containsKey(name);
+  }
+
   /** Returns the known addresses of the layout's processes and of every other listed name. */
   public Map<MemberName, Address> getAddresses() {
     Map<MemberName, Address> addresses = new LinkedHashMap<>();
@@ -122,7 +127,7 @@ public final class AddressBook implements MemberDirectory {
 
   /** Returns the data members of {@code group} that the file lists beyond those of the layout. */
   public List<MemberName> listAddedMembers(GroupId group) {
-    return listReplacementNames(group).stream().filter(listedAddresses::containsKey).toList();
+    return listReplacementNames(group).stream().filter(this::isListed).toList();
   }
 
   /**

@@ -87,7 +87,7 @@ public final class Fixtures {
         null,
         false,
         true,
-        false,
+        List.of(),
         List.of(),
         false);
   }

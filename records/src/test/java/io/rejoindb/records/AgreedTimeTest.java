@@ -28,6 +28,24 @@ class AgreedTimeTest extends ServingFixture {
     assertThat(client.call("KEYS *")).isEqualTo("[c]");
   }
 
+  /** One second is the largest difference at which requests that depend on the time are served. */
+  @Test
+  void keyOutlivesTheFastestClockAndATimeToLiveStartsAtIt() {
+    long startMillis = leader.timeMillis.get();
+    client.call("SET a 1 PX 600");
+    leader.uncertaintyMillis = 1_000;
+    leader.timeMillis.addAndGet(1_000);
+
+    assertThat(client.call("SET b 2 PXAT " + (startMillis + 600))).isEqualTo("OK");
+    assertThat(client.call("SET c 3 PX 600")).isEqualTo("OK");
+    assertThat(client.call("GET a")).isEqualTo("1");
+    assertThat(client.call("GET b")).isEqualTo("2");
+    assertThat(client.call("PTTL c")).isEqualTo("600");
+
+    leader.timeMillis.addAndGet(600);
+    assertThat(client.call("KEYS *")).isEqualTo("[c]");
+  }
+
   @Test
   void zeroTimeToLiveDeletesAKeyWhileTheClocksDisagree() {
     leader.uncertaintyMillis = HOUR_MILLIS;

@@ -18,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
@@ -33,6 +34,7 @@ public final class ImageImport implements Closeable {
   private final StateStore.Factory stores;
   private final StagedStoreVerifier verifier;
   private final BiConsumer<LogSummary, GroupFormat> onStaged;
+  private final Supplier<AppliedState> currentState;
   private final CheckpointCopier checkpoint;
   private final Log log;
   private final long reserveBytes;
@@ -47,6 +49,7 @@ public final class ImageImport implements Closeable {
       StorageOptions options,
       long setAsideBytes,
       long saltSeed,
+      Supplier<AppliedState> currentState,
       BiConsumer<LogSummary, GroupFormat> onStaged)
       throws IOException {
     this.source = source;
@@ -54,6 +57,7 @@ public final class ImageImport implements Closeable {
     this.staging = staging;
     this.stores = stores;
     this.verifier = verifier;
+    this.currentState = currentState;
     this.onStaged = onStaged;
     Disk disk = staging.disk();
     disk.createDirectory(staging.path());
@@ -110,7 +114,11 @@ public final class ImageImport implements Closeable {
     disk.syncDirectory(staging.path());
     disk.syncDirectory(Disk.ROOT);
     onStaged.accept(summary, logFormat.max(stores.readFormat(disk, staging.getStorePath())));
-    return new StagedImage(manifest.historyId(), summary, applied.maxRecoveryTerm());
+    return new StagedImage(
+        manifest.historyId(),
+        summary,
+        applied.maxRecoveryTerm(),
+        applied.conflictsWith(currentState.get()));
   }
 
   /** Closes the staged files, which a later import resumes from. It does not close the source. */

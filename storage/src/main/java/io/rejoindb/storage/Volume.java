@@ -357,6 +357,7 @@ public final class Volume implements ImageProvider, Closeable {
         options,
         estimateSetAsideBytes(source.getManifest()),
         nextSaltSeed.incrementAndGet(),
+        () -> data.store().getAppliedState(),
         (summary, format) -> {
           stagedFormat = format;
           stagedSummary = summary;

@@ -5,6 +5,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
+import static io.rejoindb.acceptance.faults.WitnessTest.declareLostOnceAwaited;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
@@ -32,7 +33,7 @@ class RollbackTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
   @ParameterizedTest(name = "{0} witnesses, {1} rolled back, trusted: {2}")
-  @CsvSource({"0, 1, false", "0, 2, false", "1, 1, false", "1, 2, true"})
+  @CsvSource({"0, 1, false", "0, 2, false", "1, 1, false", "1, 2, false", "1, 2, true"})
   void refusesUntilTheSlowMemberReturns(
       int witnessCount, int rolledBackCount, boolean isWitnessTrusted) throws Exception {
     LocalCluster cluster =
@@ -62,6 +63,18 @@ class RollbackTest {
     RejoinClient client = clusters.connect(cluster);
 
     crashAndRollBack(cluster, client, listLeaderFirst(cluster), 1);
+
+    assertValue(client, KEY, "on three members");
+  }
+
+  @Test
+  void declarationLetsRecoveryProceedIfAnIntactMemberHasTheWrite() throws Exception {
+    LocalCluster cluster = clusters.start(1, 1);
+    RejoinClient client = clusters.connect(cluster);
+    List<MemberName> members = listLeaderFirst(cluster);
+
+    crashAndRollBack(cluster, client, members, 1);
+    declareLostOnceAwaited(cluster, members.getFirst());
 
     assertValue(client, KEY, "on three members");
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
+import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
@@ -45,17 +46,22 @@ class WitnessTest {
   }
 
   /** The lost member is the leader and the damaged one dies just before it: they know the most. */
-  @ParameterizedTest(name = "{0} ms between kills, damage {1}")
+  @ParameterizedTest(name = "{0} ms between kills, damage {1}, trusted: {2}")
   @CsvSource({
-    "0, NONE",
-    "0, EMPTY",
-    "0, ROLLED_BACK",
-    "700, NONE",
-    "700, EMPTY",
-    "700, ROLLED_BACK"
+    "0, NONE, true",
+    "0, EMPTY, true",
+    "0, ROLLED_BACK, true",
+    "700, NONE, true",
+    "700, EMPTY, true",
+    "700, ROLLED_BACK, true",
+    "0, NONE, false",
+    "0, EMPTY, false",
+    "0, ROLLED_BACK, false"
   })
-  void recoversWithoutAMemberThatIsGone(int killGapMillis, Damage damage) throws Exception {
-    LocalCluster cluster = clusters.startGroupWithTrustedWitness();
+  void recoversWithoutAMemberThatIsGone(int killGapMillis, Damage damage, boolean isWitnessTrusted)
+      throws Exception {
+    LocalCluster cluster =
+        isWitnessTrusted ? clusters.startGroupWithTrustedWitness() : clusters.start(1, 1);
     RejoinClient client = clusters.connect(cluster);
     BackgroundLoad load = clusters.startLoad(cluster);
     List<MemberName> members = listLeaderFirst(cluster);
@@ -71,6 +77,9 @@ class WitnessTest {
     cluster.killAll();
     cluster.start(killOrder.subList(0, killOrder.size() - 1));
     cluster.waitUntilVolumesOpen();
+    if (!isWitnessTrusted) {
+      declareLostOnceAwaited(cluster, members.getFirst());
+    }
     Instant startTime = Instant.now();
 
     assertValue(client, KEY, "acknowledged");
@@ -154,6 +163,17 @@ class WitnessTest {
     assertThat(declaration.exitCode()).as(declaration.toString()).isZero();
     cluster.getLayout().getGroups().forEach(cluster::waitForLeader);
     load.verify();
+  }
+
+  /** Asserts that the group waits for {@code lost} alone, and then declares it lost. */
+  static void declareLostOnceAwaited(LocalCluster cluster, MemberName lost) throws Exception {
+    cluster.waitUntil(GROUP, status -> status.waitingFor().equals(List.of(lost)));
+    assertGroupRefuses(
+        cluster,
+        cluster.getLayout().getMembers(GROUP).stream().filter(name -> !name.equals(lost)).toList());
+    Cli.Result declaration =
+        Cli.run("declare-lost", "--config", cluster.getConfig().getFile(), lost);
+    assertThat(declaration.exitCode()).as(declaration.toString()).isZero();
   }
 
   private static void prepareDamage(LocalCluster cluster, MemberName member, Damage damage)

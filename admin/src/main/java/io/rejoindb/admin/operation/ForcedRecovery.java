@@ -11,14 +11,17 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -45,12 +48,23 @@ public final class ForcedRecovery {
   /** Returns the groups that only their lost volumes or a forced recovery can bring back. */
   public List<GroupId> findEligibleGroups() {
     return client.getStatus().groups().stream()
-        .filter(group ->
-            group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
-                || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK)
-        .filter(group -> lostMembers.containsAll(group.waitingFor()))
+        .filter(group -> lostMembers.containsAll(group.waitingFor()) && needsForcedRecovery(group))
         .map(GroupStatus::id)
         .toList();
+  }
+
+  /** A replica that waits for a member does not yet say that too few volumes match. */
+  private boolean needsForcedRecovery(GroupStatus group) {
+    if (group.obstacle() != RecoveryObstacle.Kind.WAITING_FOR_MEMBERS) {
+      return group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
+          || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK;
+    }
+    GroupView view = client.observeGroup(group.id());
+    return lostMembers.containsAll(view.listUnseenMembers())
+        && listLogHolders(view).stream()
+            .limit(1)
+            .anyMatch(source ->
+                new ForcedRecoveryCheck(view, lostMembers).findAwaitedRecovery(source).isEmpty());
   }
 
   /**
@@ -77,8 +91,17 @@ public final class ForcedRecovery {
   }
 
   private String recoverGroup(GroupId group, List<GroupId> groups, Poller poller) {
+    DonorWait donorWait = new DonorWait(group, lostMembers);
+    Set<MemberName> addedMembers = new TreeSet<>();
     while (true) {
-      GroupView view = client.observeGroup(group);
+      List<GroupView> otherGroups = client.observeOtherGroups(group);
+      addedMembers.addAll(client.fetchAddedMembers(otherGroups));
+
+      Optional<String> awaitedDonors = donorWait.findAwaitedDonors(otherGroups);
+      GroupView view = client.observeGroup(group, List.copyOf(addedMembers));
+      if (addedMembers.addAll(client.fetchAddedMembers(List.of(view)))) {
+        continue;
+      }
       ForcedRecoveryCheck check = new ForcedRecoveryCheck(view, lostMembers);
       if (view.findLeader().isEmpty()) {
         check.refuseUnknownState();
@@ -91,26 +114,30 @@ public final class ForcedRecovery {
         return "Group " + group + " is available; nothing was changed.";
       }
       Optional<String> awaited =
-          check.findAwaitedLog().or(() -> check.findAwaitedRecovery(findBestLog(view)));
+          check
+              .findAwaitedLog()
+              .or(() -> check.findAwaitedRecovery(findBestLog(view)))
+              .or(() -> awaitedDonors);
       if (awaited.isPresent()) {
         poller.waitFor(awaited.get());
         continue;
       }
       GroupView.Responder source = findBestLog(view);
+      GroupView.Responder recipient = findRecipient(view, source);
       RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
       RequestResult result =
           client.send(
-              source.observation(),
+              recipient.observation(),
               group,
               new AdminAction.ForceRecover(
                   /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true));
-      if (result.accepted() && waitForNewHistory(group, source, poller)) {
+      if (result.accepted() && waitForNewHistory(group, recipient, poller)) {
         return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
                 .formatted(group, source.name(), source.report().lastPosition().index())
             + describeMissingLogs(view);
       }
       poller.waitFor(
-          source.name()
+          recipient.name()
               + " to accept the forced recovery: "
               + (result.accepted()
                   ? "it found a leader or a better log, or restarted"
@@ -153,12 +180,15 @@ public final class ForcedRecovery {
     return entry != null && entry.membership().findSeat(responder.name()) != null;
   }
 
+  private static List<GroupView.Responder> listLogHolders(GroupView view) {
+    return view.getResponders().stream()
+        .filter(responder -> responder.report().kind() == MemberKind.DATA)
+        .filter(responder -> responder.core().membership() != null)
+        .toList();
+  }
+
   private static GroupView.Responder findBestLog(GroupView view) {
-    List<GroupView.Responder> logHolders =
-        view.getResponders().stream()
-            .filter(responder -> responder.report().kind() == MemberKind.DATA)
-            .filter(responder -> responder.core().membership() != null)
-            .toList();
+    List<GroupView.Responder> logHolders = listLogHolders(view);
     if (logHolders.isEmpty()) {
       throw new AdminException(
           "no running replica of group " + view.group() + " has a log to recover from");
@@ -166,9 +196,24 @@ public final class ForcedRecovery {
     return logHolders.stream()
         .filter(ForcedRecovery::hasSeatInOwnLog)
         .findFirst()
+        .orElse(logHolders.getFirst());
+  }
+
+  /** Returns {@code source}, or else a member with a seat in its log, which first copies that. */
+  private static GroupView.Responder findRecipient(GroupView view, GroupView.Responder source) {
+    if (hasSeatInOwnLog(source)) {
+      return source;
+    }
+    Membership membership = Objects.requireNonNull(source.core().membership()).membership();
+    return view.getResponders().stream()
+        .filter(responder ->
+            responder.report().kind() == MemberKind.DATA && responder.report().representsMember())
+        .filter(responder ->
+            responder.core().membership() == null && membership.findSeat(responder.name()) != null)
+        .findFirst()
         .orElseThrow(() ->
             new AdminException(
-                "the log of %s ends before replace-member added it to group %s; keep its volume, and start another member on its own volume, which then copies that log"
-                    .formatted(logHolders.getFirst().name(), view.group())));
+                "the log of %s ends before replace-member added it to group %s; keep its volume, and start another member on its own or an empty volume, which then copies that log"
+                    .formatted(source.name(), view.group())));
   }
 }

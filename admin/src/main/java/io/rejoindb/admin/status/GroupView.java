@@ -187,7 +187,10 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
   public Stream<Observation> streamPossibleLogHolders() {
     return Stream.concat(
             findDataObservations(_ -> true).stream(),
-            observations.stream().filter(observation -> observation.address() != null))
+            observations.stream()
+                .filter(observation ->
+                    observation.address() != null
+                        || !layout.getMembers(group).contains(observation.name())))
         .distinct()
         .filter(observation -> !layout.isWitness(observation.name()));
   }

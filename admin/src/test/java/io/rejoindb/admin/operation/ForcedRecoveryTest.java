@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.Problem;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -27,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code force-recover} waits for, and when {@code status} advises it. */
 class ForcedRecoveryTest {
@@ -37,7 +46,12 @@ class ForcedRecoveryTest {
 
   @BeforeEach
   void restartGroup() throws IOException {
-    cluster = FakeCluster.createHealthy(directory, 1);
+    restartGroup(1);
+  }
+
+  private void restartGroup(int groupCount) throws IOException {
+    cluster =
+        FakeCluster.createHealthy(Files.createTempDirectory(directory, "cluster"), groupCount);
     cluster.setLeader(GROUP, null);
     cluster.getProcesses(GROUP).forEach(FakeProcess::restart);
     setObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
@@ -70,6 +84,136 @@ class ForcedRecoveryTest {
     assertThat(cluster.client.getGroupStatus(GROUP).advice())
         .contains("orders-0-5")
         .doesNotContain("force-recover");
+  }
+
+  @ParameterizedTest(name = "has an address: {0}")
+  @ValueSource(booleans = {true, false})
+  void waitsForAStoppedSuccessorThatOnlyGossipNames(boolean hasAddress) {
+    wipeMembers(2, 3, 4);
+    MemberName successor = new MemberName("orders-0-5");
+    if (hasAddress) {
+      cluster.startUnlistedProcess(successor).running = false;
+    }
+    cluster.slotUsage = new SlotUsageReport(1, List.of(), List.of(successor));
+
+    assertThat(cluster.client.getStatus().groups().getFirst().advice())
+        .contains("orders-0-5")
+        .doesNotContain("force-recover");
+    assertNotForced("orders-0-5, which may have the best log");
+    assertThat(recoverGroup("orders-0-5")).contains("serves a new history");
+  }
+
+  @Test
+  void waitsForAStoppedSuccessorThatOnlyTheAddressFileOfAReplicaLists() {
+    wipeMembers(2, 3, 4);
+    getMember(3).addedMembers = List.of(new MemberName("orders-0-5"));
+
+    assertNotForced("orders-0-5, which may have the best log");
+  }
+
+  @Test
+  void statusFindsARenamedGroupWithoutALeaderThroughAnotherGroup() throws IOException {
+    restartGroupBesideAnother();
+    cluster.getProcesses(GROUP).forEach(process -> process.running = false);
+    FakeProcess successor = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
+    successor.history = getMember(0).history;
+    successor.membership =
+        getMember(0)
+            .membership
+            .replaceSeat(getMember(0).name, Seat.createAbsent(successor.name, MemberKind.DATA));
+    successor.obstacle =
+        new RecoveryObstacle(
+            RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, List.of(getMember(1).name), "");
+    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(successor.name));
+
+    assertThat(cluster.client.getStatus().groups().getFirst().reason())
+        .startsWith("It waits for orders-0-1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAITING_FOR_LOCK", "REFUSED"})
+  void waitsForAPossibleDonorInAnotherGroup(ProcessStatus.State state) throws IOException {
+    FakeProcess donor = restartGroupBesideAnother();
+    donor.state = state;
+    donor.offer = new VolumeOffer(getMember(2).name, false);
+
+    assertNotForced("orders-1-1 to show the attached volume");
+    assertThat(recoverGroup("orders-1-1")).contains("serves a new history");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing shows which volume a stopped member of another group has",
+      withExceptions = AssertionError.class)
+  void waitsForADonorThatIsStoppedFromTheStart() throws IOException {
+    restartGroupBesideAnother().running = false;
+
+    assertNotForced("orders-1-1 to show the attached volume");
+  }
+
+  @Test
+  void keepsWaitingForAPossibleDonorThatRestarts() throws IOException {
+    FakeProcess donor = restartGroupBesideAnother();
+    DonorWait donorWait = new DonorWait(GROUP, Set.of());
+    donor.state = ProcessStatus.State.WAITING_FOR_LOCK;
+    assertThat(donorWait.findAwaitedDonors(cluster.client.observeOtherGroups(GROUP))).isPresent();
+
+    donor.running = false;
+    assertThat(donorWait.findAwaitedDonors(cluster.client.observeOtherGroups(GROUP))).isPresent();
+
+    donor.restart();
+    donor.state = ProcessStatus.State.RUNNING;
+    assertThat(donorWait.findAwaitedDonors(cluster.client.observeOtherGroups(GROUP))).isEmpty();
+  }
+
+  @Test
+  void selectsAGroupThatWaitsForALostMemberOnlyIfTooFewVolumesMatch() {
+    cluster.loseQuorum(GROUP, "orders-0-2");
+    cluster
+        .getProcesses(GROUP)
+        .forEach(process ->
+            process.generations =
+                List.of(process.membership.findSeat(process.name).generation().id()));
+    ForcedRecovery recovery = new ForcedRecovery(cluster.client, Set.of(getMember(2).name));
+    assertThat(recovery.findEligibleGroups()).isEmpty();
+
+    wipeMembers(3, 4);
+
+    assertThat(recovery.findEligibleGroups()).containsExactly(GROUP);
+    assertThat(new ForcedRecovery(cluster.client, Set.of()).findEligibleGroups()).isEmpty();
+  }
+
+  @Test
+  void asksAnEmptyMemberToCopyTheOnlyLogIfThatEndsBeforeItsSeat() {
+    FakeProcess holder = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
+    cluster.readAddresses().put(holder.name, holder.address);
+    holder.history = getMember(0).history;
+    holder.membership = getMember(0).membership;
+    holder.lastIndex = 7;
+    wipeMembers(0, 1, 2, 3, 4);
+    List<MemberName> recipients = new ArrayList<>();
+    cluster.acceptsAction = sent -> !recipients.add(sent.target());
+
+    assertNotForced("orders-0-0 to accept the forced recovery");
+    assertThat(recipients).containsExactly(getMember(0).name);
+  }
+
+  @Test
+  void waitsForARetiredNameOnlyIfTheAddressFileListsIt() {
+    FakeProcess successor = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
+    Membership membership =
+        getMember(0)
+            .membership
+            .replaceSeat(getMember(4).name, Seat.createAbsent(successor.name, MemberKind.DATA));
+    cluster.getProcesses(GROUP).forEach(process -> process.membership = membership);
+    wipeMembers(2, 3, 5);
+    getMember(4).running = false;
+    assertNotForced("orders-0-4, which may have the best log");
+
+    cluster.hasAddressFile = false;
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice()).contains("force-recover");
+    assertThat(recoverGroup()).contains("serves a new history");
   }
 
   @Test
@@ -209,6 +353,13 @@ class ForcedRecoveryTest {
     assertThat(cluster.client.getStatus().problems())
         .extracting(Problem::kind)
         .doesNotContain(Problem.Kind.SLOW);
+  }
+
+  /** Wipes a majority of group 0 in a cluster of two groups, and returns a follower of group 1. */
+  private FakeProcess restartGroupBesideAnother() throws IOException {
+    restartGroup(2);
+    wipeMembers(2, 3, 4);
+    return cluster.getProcess("orders-1-1");
   }
 
   private FakeProcess getMember(int index) {

@@ -75,7 +75,7 @@ public final class StateCodec {
     if (out.hasFieldsOf(PeerProtocol.V3)) {
       out.writeBoolean(report.forcing());
       out.writeBoolean(report.trustsWitness());
-      out.writeBoolean(report.awaitsMembers());
+      out.writeList(report.awaitedMembers(), ValueCodec::writeName);
       out.writeList(report.addedMembers(), ValueCodec::writeName);
       out.writeBoolean(report.addressUnconfirmed());
     }
@@ -99,7 +99,7 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null,
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
+        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
         in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
   }

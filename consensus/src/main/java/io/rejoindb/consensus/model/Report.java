@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param forcing whether {@code history} is that of a forced recovery which this process runs now;
  *     never before peer protocol 3. It is no flag, since earlier builds reject an unknown one.
  * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
- * @param awaitsMembers whether its own recovery lacks the report of a member; never before peer
+ * @param awaitedMembers the members whose reports its own recovery lacks; empty before peer
  *     protocol 3
  * @param addedMembers the data members that its address file lists beyond the layout; empty before
  *     peer protocol 3
@@ -42,7 +42,7 @@ public record Report(
     @Nullable Peer standby,
     boolean forcing,
     boolean trustsWitness,
-    boolean awaitsMembers,
+    List<MemberName> awaitedMembers,
     List<MemberName> addedMembers,
     boolean addressUnconfirmed) {
 
@@ -67,7 +67,8 @@ public record Report(
   public Report {
     generations = List.copyOf(generations);
     declarations = List.copyOf(declarations);
-    // The status JSON of an earlier build lacks the field.
+    // The status JSON of an earlier build lacks these fields.
+    awaitedMembers = awaitedMembers == null ? List.of() : List.copyOf(awaitedMembers);
     addedMembers = addedMembers == null ? List.of() : List.copyOf(addedMembers);
     flags =
         Collections.unmodifiableSet(
@@ -79,6 +80,10 @@ public record Report(
 
   public GenerationId generation() {
     return generations.getLast();
+  }
+
+  public boolean awaitsMembers() {
+    return !awaitedMembers.isEmpty();
   }
 
   public boolean has(Flag flag) {

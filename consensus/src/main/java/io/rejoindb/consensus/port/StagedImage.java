@@ -9,6 +9,9 @@ import io.rejoindb.consensus.model.Term;
  *
  * @param maxRecoveryTerm no entry of a later term that the state machine has applied was written by
  *     a recovery
+ * @param conflictsWithStore whether the receiver's state machine has applied an entry that the
+ *     image is known to lack
  */
-public record StagedImage(HistoryId historyId, LogSummary log, Term maxRecoveryTerm)
+public record StagedImage(
+    HistoryId historyId, LogSummary log, Term maxRecoveryTerm, boolean conflictsWithStore)
     implements FetchResult {}

@@ -17,6 +17,7 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,8 @@ public final class Assessor {
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+  private final Timer refetchTimer;
+  private List<MemberName> awaitedNeighbors = List.of();
   private @Nullable Timer stalledLogTimer;
 
   public Assessor(
@@ -51,6 +54,7 @@ public final class Assessor {
     this.state = state;
     this.timers = timers;
     this.witnessDelayTimer = timers.createTimer();
+    this.refetchTimer = timers.createTimer();
     this.peers = peers;
     this.messenger = messenger;
     this.outsideWatermarks = outsideWatermarks;
@@ -76,7 +80,12 @@ public final class Assessor {
   }
 
   void fetchWatermarks(ProbeRound round) {
-    round.fetchWatermarks(outsideWatermarks, this::addWatermark);
+    round.fetchWatermarks(outsideWatermarks, this::recordAnswers);
+  }
+
+  private void recordAnswers(OutsideWatermarks.Answers answers) {
+    answers.watermarks().forEach(this::addWatermark);
+    awaitedNeighbors = answers.awaitedNeighbors();
   }
 
   private void addWatermark(Watermark watermark) {
@@ -146,6 +155,9 @@ public final class Assessor {
     if (obstacle == null) {
       obstacle = RecoveryConditions.findDamageObstacle(evidence);
     }
+    if (obstacle == null) {
+      obstacle = findNeighborObstacle(evidence);
+    }
     if (obstacle == null && !log.hasStore()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.BEHIND_WATERMARK,
@@ -155,6 +167,34 @@ public final class Assessor {
               + log.getLastPosition());
     }
     return obstacle;
+  }
+
+  /**
+   * With a damaged member, K may predate a {@code replace-member} that only other groups know of.
+   * They answer without a leader, so two groups never wait for each other.
+   */
+  private @Nullable RecoveryObstacle findNeighborObstacle(Evidence evidence) {
+    List<MemberName> damaged = evidence.listDamagedMembers();
+    if (damaged.isEmpty() || awaitedNeighbors.isEmpty()) {
+      return null;
+    }
+    if (!refetchTimer.isRunning()) {
+      Duration timeout = ProbeRound.getWatermarkTimeout(timing);
+      refetchTimer.start(timeout.toNanos());
+      outsideWatermarks.fetchWatermarks(
+          timeout,
+          answers -> {
+            recordAnswers(answers);
+            timers.requestTick();
+          });
+    }
+    return new RecoveryObstacle(
+        RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+        List.of(),
+        "the volumes of "
+            + damaged
+            + " are lost or stale, and only other groups can show whether acknowledged writes are missing; start or reconnect "
+            + awaitedNeighbors);
   }
 
   /** Gives a stalled volume with a better log the witness delay to resume. */

@@ -95,6 +95,9 @@ public final class Coordinator {
           state.getName()
               + " has deleted its store to make room for a snapshot; start it on an empty volume");
     }
+    if (log.findLatestMembership() == null) {
+      return forcedRecovery.copyOnlyLog(peers.listRecentReports());
+    }
     Evidence evidence = gatherEvidence();
     return evidence == null
         ? RequestResult.reject(state.getName() + " has no log to recover from")
@@ -113,7 +116,7 @@ public final class Coordinator {
       assessor.onLeaderHeard();
       forcedRecovery.finish();
       obstacle = null;
-      state.setAwaitingMembers(false);
+      state.setAwaitedMembers(List.of());
       retries.resetFailureCount();
     } else if (prepare != null) {
       continuePrepare(prepare);
@@ -290,10 +293,11 @@ public final class Coordinator {
             || obstacle.kind() != found.kind()
             || !obstacle.members().equals(found.members());
     obstacle = found;
-    state.setAwaitingMembers(
+    boolean awaitsMembers =
         found.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS
             || (found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS
-                && !forcedRecovery.isActive()));
+                && !forcedRecovery.isActive());
+    state.setAwaitedMembers(awaitsMembers ? found.members() : List.of());
     if (changed
         && found.kind() != RecoveryObstacle.Kind.IN_PROGRESS
         && found.kind() != RecoveryObstacle.Kind.YIELDING) {

@@ -88,7 +88,8 @@ final class Evidence {
   }
 
   /**
-   * Returns the reports that name a volume of this group, for which no verified offer has arrived.
+   * Returns the reports that name a volume of this group which a recovery may need, and for which
+   * no verified offer has arrived.
    */
   List<PeerTable.PeerReport> listUnverifiedOffers() {
     return all.stream()
@@ -98,10 +99,21 @@ final class Evidence {
               && getMembership().findSeat(offer.owner()) != null
               && all.stream()
                   .noneMatch(donor ->
-                      isVerifiedDonor(donor, offer.owner())
+                      (isVerifiedDonor(donor, offer.owner())
+                              || isRedundantDonor(donor, offer.owner()))
                           && donor.report().address().equals(other.report().address()));
         })
         .toList();
+  }
+
+  /** Returns whether {@code other} offers no later log, for a seat that needs no donor. */
+  private boolean isRedundantDonor(PeerTable.PeerReport other, MemberName owner) {
+    Seat seat = getMembership().findSeat(owner);
+    return seat != null
+        && other.report().volumeUse() == VolumeUse.DONOR
+        && other.name().equals(owner)
+        && !other.report().lastPosition().isAfter(own.report().lastPosition())
+        && (seat.isAbsent() || hasUsableVolume(seat) || isDeclaredLost(seat));
   }
 
   private List<PeerTable.PeerReport> listDonors(Seat seat) {
@@ -167,6 +179,12 @@ final class Evidence {
 
   boolean isHeard(Seat seat) {
     return findReporter(seat) != null;
+  }
+
+  /** Returns whether a report shows the volume of {@code name}, which need not have a seat in K. */
+  boolean hasProcessOf(MemberName name) {
+    return all.stream()
+        .anyMatch(other -> other.name().equals(name) && other.report().representsMember());
   }
 
   /** Returns whether {@code seat} is heard only through a donor of its volume. */

@@ -20,6 +20,7 @@ import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -170,6 +171,37 @@ public final class ForcedRecovery {
     }
     imageFetcher.copyLog(holder.peer());
     return RequestResult.reject("copying the more up-to-date log of " + holder.name());
+  }
+
+  /**
+   * Copies the best log to this process, which has none, for the next request. It does so only if
+   * no holder of a log can coordinate, as when the only one has no seat in its own log.
+   */
+  RequestResult copyOnlyLog(List<PeerTable.PeerReport> reports) {
+    History own = state.getHistory();
+    boolean isNeeded =
+        state.getCurrent().plan() == null
+            && reports.stream()
+                .noneMatch(other ->
+                    other.report().leader() != null
+                        || other.report().has(Report.Flag.CAN_COORDINATE));
+    PeerTable.PeerReport holder =
+        reports.stream()
+            .filter(other ->
+                other.report().kind() == MemberKind.DATA && other.report().history() != null)
+            .filter(other -> own == null || other.report().hasHistory(own))
+            .filter(other -> other.report().lastPosition().isAfter(log.getLastPosition()))
+            .max(
+                Comparator.comparingInt((PeerTable.PeerReport other) ->
+                        requireNonNull(other.report().history()).epoch())
+                    .thenComparing(other -> other.report().lastPosition()))
+            .orElse(null);
+    if (!isNeeded || holder == null) {
+      return RequestResult.reject(state.getName() + " has no log to recover from");
+    }
+    saveIfChanged(requireNonNull(holder.report().history()));
+    imageFetcher.copyLog(holder.peer());
+    return RequestResult.reject("copying the log of " + holder.name());
   }
 
   /** Moves this process to a successor history of {@code epoch}, and returns a description. */

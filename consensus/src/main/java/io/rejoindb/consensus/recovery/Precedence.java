@@ -99,7 +99,8 @@ final class Precedence {
     // Its holder may be cut off from a member that this process hears, which then copies that log.
     if (better == null
         || !better.report().awaitsMembers()
-        || !RecoveryConditions.hasRequiredReports(evidence)) {
+        || !(RecoveryConditions.hasRequiredReports(evidence)
+            || hearsAwaitedMembers(evidence, better))) {
       takeoverTimer = null;
     } else if (takeoverTimer == null) {
       takeoverTimer =
@@ -108,6 +109,14 @@ final class Precedence {
     return better == null || (takeoverTimer != null && !takeoverTimer.isRunning())
         ? null
         : yieldTo(better, "has a more up-to-date log");
+  }
+
+  /**
+   * The membership in this process's log may require members that the one in the better log does
+   * not.
+   */
+  private static boolean hearsAwaitedMembers(Evidence evidence, PeerTable.PeerReport holder) {
+    return holder.report().awaitedMembers().stream().allMatch(evidence::hasProcessOf);
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.state.PeerTable;
@@ -20,7 +19,7 @@ final class ProbeRound {
   private final Timing timing;
   private final Announcer announcer;
   private final long probeNumber;
-  private final long watermarkTimeout;
+
   private final Timer roundTimer;
   private final Timer resendTimer;
   private boolean hasWatermarks;
@@ -32,16 +31,20 @@ final class ProbeRound {
     this.timing = timers.getTiming();
     this.announcer = announcer;
     this.probeNumber = announcer.drawProbeNumber();
-    this.watermarkTimeout = WATERMARK_TIMEOUT_COUNT * timing.electionTimeout();
+    long watermarkTimeout = getWatermarkTimeout(timing).toNanos();
     this.roundTimer =
         timers.startTimer(Math.max(minTimeout, watermarkTimeout + timing.electionTimeout()));
   }
 
-  void fetchWatermarks(OutsideWatermarks source, Consumer<Watermark> onWatermark) {
+  static Duration getWatermarkTimeout(Timing timing) {
+    return Duration.ofNanos(WATERMARK_TIMEOUT_COUNT * timing.electionTimeout());
+  }
+
+  void fetchWatermarks(OutsideWatermarks source, Consumer<OutsideWatermarks.Answers> onFetched) {
     source.fetchWatermarks(
-        Duration.ofNanos(watermarkTimeout),
-        watermarks -> {
-          watermarks.forEach(onWatermark);
+        getWatermarkTimeout(timing),
+        answers -> {
+          onFetched.accept(answers);
           hasWatermarks = true;
           timers.requestTick();
         });

@@ -70,7 +70,8 @@ final class RecoveryConditions {
     if (!new RecoveryMembership(evidence).canReachQuorum()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
-          evidence.listMembers(seat -> !evidence.hasUsableVolume(seat)),
+          evidence.listMembers(
+              seat -> !evidence.hasUsableVolume(seat) && !(seat.isWitness() && seat.isAbsent())),
           "the members that run on usable volumes cannot form a quorum of "
               + Quorum.getSize(membership));
     }
@@ -109,10 +110,7 @@ final class RecoveryConditions {
             .distinct()
             .sorted()
             .filter(name -> evidence.getMembership().findSeat(name) == null)
-            .filter(name ->
-                evidence.getAll().stream()
-                    .noneMatch(
-                        other -> other.name().equals(name) && other.report().representsMember()))
+            .filter(name -> !evidence.hasProcessOf(name))
             .toList();
     List<MemberName> listingMembers =
         evidence.getAll().stream()
@@ -136,7 +134,7 @@ final class RecoveryConditions {
       Evidence evidence, List<MemberName> damaged) {
     List<MemberName> silent =
         evidence.listMembers(seat ->
-            seat.isWitness() && seat.isVoter() && !seat.vacant() && !evidence.isHeard(seat));
+            seat.isWitness() && !seat.isAbsent() && !seat.vacant() && !evidence.isHeard(seat));
     return silent.isEmpty()
         ? null
         : new RecoveryObstacle(

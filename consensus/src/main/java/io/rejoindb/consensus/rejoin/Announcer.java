@@ -117,7 +117,7 @@ public final class Announcer {
         state.isLeader() ? leaderContact.findStandby() : null,
         state.isForcing(),
         timing.trustsWitness(),
-        state.isAwaitingMembers(),
+        state.getAwaitedMembers(),
         addedMembers.listNames(),
         state.getReachability() != Reachability.REACHABLE);
   }

@@ -92,6 +92,9 @@ public final class Fencing {
     if (isProvenLeader(report)) {
       return true;
     }
+    if (!leaderContact.hasLeader() && isAwaitedWitness(report)) {
+      return true;
+    }
     if (leaderContact.hasLeader() || state.getIdentity().kind() == MemberKind.WITNESS) {
       return false;
     }
@@ -99,6 +102,16 @@ public final class Fencing {
         ? successor.epoch() == own.epoch() + 1
             && !log.getLastPosition().isAfter(report.lastPosition())
         : isHeldByMajority(successor);
+  }
+
+  /**
+   * A recovery awaits a witness only with a majority of matching volumes, under a membership in
+   * which the witness is not absent. The first membership of a forced history has none, so that has
+   * committed.
+   */
+  private boolean isAwaitedWitness(Report report) {
+    return state.getIdentity().kind() == MemberKind.WITNESS
+        && report.awaitedMembers().contains(state.getName());
   }
 
   /**

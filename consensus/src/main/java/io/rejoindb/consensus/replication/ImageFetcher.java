@@ -18,6 +18,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -128,6 +129,11 @@ public final class ImageFetcher {
     source = null;
     timers.requestTick();
     switch (result) {
+      case StagedImage image
+          when image.conflictsWithStore()
+              && acceptsImageOf(image.historyId())
+              && leaderContact.hasLeader() ->
+          refuseVolume(image);
       case StagedImage image when isInstallable(image, includeLog) ->
           installImage(peer, image, includeLog);
       case FetchResult.NoSpace shortage -> onNoSpace(shortage);
@@ -158,6 +164,18 @@ public final class ImageFetcher {
       int exponent = Math.min(shortageCount++, MAX_SHORTAGE_BACKOFF_EXPONENT);
       retryTimer.start(timing.electionTimeout() << exponent);
     }
+  }
+
+  /** The fault bound was exceeded, and this volume may be the only copy of acknowledged writes. */
+  private void refuseVolume(StagedImage image) {
+    storage.discardImage();
+    events.stopCore(
+        StopReason.VOLUME_REFUSED,
+        "the volume has committed entries up to "
+            + log.getCommitPosition()
+            + ", some of which the snapshot at "
+            + image.log().lastPosition()
+            + " lacks");
   }
 
   private void installImage(Peer peer, StagedImage image, boolean includeLog) {
@@ -221,7 +239,7 @@ public final class ImageFetcher {
   }
 
   private boolean isInstallable(StagedImage image, boolean includeLog) {
-    if (!acceptsImageOf(image.historyId())) {
+    if (!acceptsImageOf(image.historyId()) || image.conflictsWithStore()) {
       return false;
     }
     LogPosition last = image.log().lastPosition();

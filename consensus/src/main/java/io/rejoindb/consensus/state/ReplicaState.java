@@ -47,7 +47,7 @@ public final class ReplicaState {
   private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
-  private boolean awaitingMembers;
+  private List<MemberName> awaitedMembers = List.of();
   private Reachability reachability = Reachability.REACHABLE;
 
   public ReplicaState(
@@ -220,13 +220,13 @@ public final class ReplicaState {
     timers.requestTick();
   }
 
-  /** Returns whether a recovery by this process lacks the report of a member. */
-  public boolean isAwaitingMembers() {
-    return awaitingMembers;
+  /** Returns the members whose reports a recovery by this process lacks. */
+  public List<MemberName> getAwaitedMembers() {
+    return awaitedMembers;
   }
 
-  public void setAwaitingMembers(boolean awaiting) {
-    awaitingMembers = awaiting;
+  public void setAwaitedMembers(List<MemberName> names) {
+    awaitedMembers = names;
   }
 
   public Reachability getReachability() {

@@ -216,7 +216,7 @@ class RecoveryConditionsTest {
             null,
             false,
             trustsWitness,
-            false,
+            List.of(),
             List.of(),
             false));
   }

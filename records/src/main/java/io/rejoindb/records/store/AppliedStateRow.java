@@ -5,6 +5,7 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.storage.AppliedRecovery;
 import io.rejoindb.storage.AppliedState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,9 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
       if (!storesRecoveryTerm(nextFormat)) {
         nextState = nextState.withMaxRecoveryTerm(entry.position().term());
       }
+      if (!nextFormat.isAtLeast(GroupFormat.ENTRY_MARKS)) {
+        nextState = nextState.withRecoveries(List.of());
+      }
       nextFormat = nextFormat.max(EntryPayload.readHighestFormat(List.of(entry)));
     }
     return new AppliedStateRow(nextFormat, nextState);
@@ -41,17 +45,22 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
   }
 
   RowChange createChange() {
-    return RowChange.put(
-        KEY,
-        Encoder.encode(
-            state,
-            (out, value) -> {
-              out.writeByte(format.number());
-              AppliedState.write(out, value);
-              if (storesRecoveryTerm(format)) {
-                ValueCodec.writeTerm(out, value.maxRecoveryTerm());
-              }
-            }));
+    return RowChange.put(KEY, encodeValue());
+  }
+
+  private byte[] encodeValue() {
+    return Encoder.encode(
+        state,
+        (out, value) -> {
+          out.writeByte(format.number());
+          AppliedState.write(out, value);
+          if (storesRecoveryTerm(format)) {
+            ValueCodec.writeTerm(out, value.maxRecoveryTerm());
+          }
+          if (!value.recoveries().isEmpty()) {
+            out.writeList(value.recoveries(), AppliedRecovery::write);
+          }
+        });
   }
 
   static AppliedStateRow read(RocksDB database, ReadOptions options)
@@ -77,8 +86,24 @@ record AppliedStateRow(GroupFormat format, AppliedState state) {
         bytes,
         in -> {
           AppliedState state = AppliedState.read(in);
-          return bytes.hasRemaining() ? state.withMaxRecoveryTerm(ValueCodec.readTerm(in)) : state;
+          if (bytes.hasRemaining()) {
+            state = state.withMaxRecoveryTerm(ValueCodec.readTerm(in));
+          }
+          return bytes.hasRemaining()
+              ? state.withRecoveries(in.readList(AppliedRecovery::read))
+              : state;
         });
+  }
+
+  /**
+   * Returns {@code row} without its recoveries. Their list starts where a replica's build began to
+   * store it, so replicas do not compare it.
+   */
+  static byte[] removeRecoveries(byte[] row) {
+    AppliedState state = decodeState(row);
+    return state.recoveries().isEmpty()
+        ? row
+        : new AppliedStateRow(decodeFormat(row), state.withRecoveries(List.of())).encodeValue();
   }
 
   static GroupFormat decodeFormat(byte @Nullable [] row) {

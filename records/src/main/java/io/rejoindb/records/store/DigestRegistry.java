@@ -92,7 +92,10 @@ final class DigestRegistry {
           return new DigestStatus.Unavailable();
         }
         byte[] key = rows.getKey().bytes();
-        byte[] value = rows.getValue();
+        byte[] value =
+            rows.getKey().equals(AppliedStateRow.KEY)
+                ? AppliedStateRow.removeRecoveries(rows.getValue())
+                : rows.getValue();
         digest.update(
             ByteBuffer.allocate(2 * Integer.BYTES).putInt(key.length).putInt(value.length).array());
         digest.update(key);

@@ -7,9 +7,15 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.AppliedState;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.ReadOptions;
 
@@ -35,6 +41,29 @@ class AppliedStateRowTest extends RocksStoreFixture {
 
     assertThat(row).isEqualTo(expectedRow);
     assertThat(row.state().maxRecoveryTerm()).isEqualTo(new Term(2));
+  }
+
+  @Test
+  void recoveriesAreStoredInTheLatestFormatButNotCompared() {
+    LogEntry recovery =
+        new MembershipEntry(
+            new LogPosition(new Term(2), new LogIndex(2)),
+            new Membership(
+                Stream.of("a", "b", "c")
+                    .map(name -> Seat.createAbsent(new MemberName(name), MemberKind.DATA))
+                    .toList()));
+    AppliedStateRow empty = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
+    AppliedStateRow latest = empty.advance(List.of(createEntry(1, GroupFormat.LATEST), recovery));
+    AppliedStateRow earlier =
+        empty.advance(List.of(createEntry(1, GroupFormat.SLOT_TAGS), recovery));
+    byte[] bytes = latest.createChange().operand();
+
+    assertThat(AppliedStateRow.decodeState(bytes).recoveries())
+        .isEqualTo(latest.state().recoveries())
+        .hasSize(1);
+    assertThat(AppliedStateRow.decodeState(AppliedStateRow.removeRecoveries(bytes)))
+        .isEqualTo(latest.state().withRecoveries(List.of()));
+    assertThat(earlier.state().recoveries()).isEmpty();
   }
 
   private static LogEntry createEntry(long termAndIndex, GroupFormat format) {

@@ -25,7 +25,6 @@ import io.rejoindb.server.network.CoreEndpoint;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.GroupClock;
 import io.rejoindb.server.volume.CoreExecutor;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ public final class Core implements CoreExecutor {
         state,
         log,
         storage,
-        (_, onFetched) -> execute(() -> onFetched.accept(List.of())),
+        (_, onFetched) -> execute(() -> onFetched.accept(OutsideWatermarks.Answers.NONE)),
         LeaderCounter.NONE);
   }
 

@@ -164,7 +164,8 @@ public final class Frontend {
         groupIdLimit,
         SlotStatsCommand.listUsage(context, IntStream.range(0, HashSlots.SLOT_COUNT), sizes)
             .filter(usage -> usage.requestCount() > 0 || usage.keyCount() > 0)
-            .toList());
+            .toList(),
+        topology.listAddedMembers());
   }
 
   /** Starts to listen. It may be called again after a failure. */

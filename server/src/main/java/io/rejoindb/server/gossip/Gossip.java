@@ -10,7 +10,6 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.status.ReplicaStatus;
@@ -155,7 +154,7 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   @Override
-  public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
+  public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
     agent.fetchWatermarks(timeout, onFetched);
   }
 

@@ -121,7 +121,7 @@ public final class GossipAgent implements OutsideWatermarks {
   }
 
   @Override
-  public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
+  public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
     new WatermarkFetch(topology, host, () -> isStarting, onFetched).start(timeout);
   }
 

@@ -244,6 +244,23 @@ public final class Topology {
     return members;
   }
 
+  /** Returns the names that {@code replace-member} is known to have added to any group. */
+  public List<MemberName> listAddedMembers() {
+    return layout.getGroups().stream().flatMap(this::streamAddedMembers).toList();
+  }
+
+  /** A view has its members in the order of their seats, so it also shows a reused initial name. */
+  private Stream<MemberName> streamAddedMembers(GroupId group) {
+    GroupView view = findView(group);
+    if (view == null) {
+      return configuredAddresses.listReplacementNames(group).stream();
+    }
+    return IntStream.range(0, view.members().size())
+        .filter(
+            index -> !view.members().get(index).name().equals(layout.getMemberName(group, index)))
+        .mapToObj(index -> view.members().get(index).name());
+  }
+
   /** Returns the term of the last known leader of {@code group}. */
   public Term getTerm(GroupId group) {
     GroupView view = findView(group);

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
 import io.rejoindb.server.gossip.GossipMessage.Watermarks;
 import java.time.Duration;
@@ -25,7 +26,7 @@ final class WatermarkFetch {
   private final Topology topology;
   private final GossipHost host;
   private final BooleanSupplier isStarting;
-  private final Consumer<List<Watermark>> onFetched;
+  private final Consumer<Answers> onFetched;
   private final GroupId group;
   private final List<Neighbors.Position> neighbors;
   private final WatermarkTable answers = new WatermarkTable();
@@ -43,10 +44,7 @@ final class WatermarkFetch {
    * @param isStarting whether running neighbors may not yet have told this process their addresses
    */
   WatermarkFetch(
-      Topology topology,
-      GossipHost host,
-      BooleanSupplier isStarting,
-      Consumer<List<Watermark>> onFetched) {
+      Topology topology, GossipHost host, BooleanSupplier isStarting, Consumer<Answers> onFetched) {
     this.topology = topology;
     this.host = host;
     this.isStarting = isStarting;
@@ -140,7 +138,19 @@ final class WatermarkFetch {
     if (hasTimedOut || pendingTargets.isEmpty()) {
       isFinished = true;
       links.forEach(GossipLink::close);
-      onFetched.accept(answers.getForGroup(group).stream().map(GroupWatermark::watermark).toList());
+      List<Watermark> watermarks =
+          answers.getForGroup(group).stream().map(GroupWatermark::watermark).toList();
+      boolean hasEvidence = !watermarks.isEmpty() || answeredNames.size() > neighbors.size() / 2;
+      onFetched.accept(new Answers(watermarks, hasEvidence ? List.of() : listSilentNeighbors()));
     }
+  }
+
+  private List<MemberName> listSilentNeighbors() {
+    return neighbors.stream()
+        .flatMap(neighbor -> topology.listSeatNames(neighbor).stream())
+        .filter(name -> !answeredNames.contains(name))
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -145,7 +145,8 @@ final class GossipCluster implements AutoCloseable {
 
     List<Watermark> fetchWatermarks(Duration timeout) {
       CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
-      loop.execute(() -> gossip.fetchWatermarks(timeout, result::complete));
+      loop.execute(
+          () -> gossip.fetchWatermarks(timeout, answers -> result.complete(answers.watermarks())));
       return result.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
@@ -220,7 +221,7 @@ final class GossipCluster implements AutoCloseable {
               null,
               false,
               false,
-              false,
+              List.of(),
               List.of(),
               false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));

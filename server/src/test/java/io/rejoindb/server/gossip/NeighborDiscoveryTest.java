@@ -95,6 +95,25 @@ class NeighborDiscoveryTest {
   }
 
   @Test
+  void namesSilentNeighborsUntilAMajorityHasAnswered() {
+    Replica coordinator = network.startReplica(COORDINATOR, TEMPLATE);
+    network.startReplica(INITIAL_NEIGHBORS.get(0), TEMPLATE);
+    assertThat(fetchAwaitedNeighbors(coordinator))
+        .extracting(MemberName::value)
+        .containsExactly("orders-1-1", "orders-1-2");
+
+    network.startReplica(INITIAL_NEIGHBORS.get(1), TEMPLATE);
+    assertThat(fetchAwaitedNeighbors(coordinator)).isEmpty();
+  }
+
+  @Test
+  void namesNoSilentNeighborIfOneHasAWatermark() {
+    startWithWatermark(INITIAL_NEIGHBORS.getFirst(), TEMPLATE);
+
+    assertThat(fetchAwaitedNeighbors(network.startReplica(COORDINATOR, TEMPLATE))).isEmpty();
+  }
+
+  @Test
   void endsFetchAtOnceIfAllNeighborsAnswerWithoutAWatermark() {
     INITIAL_NEIGHBORS.forEach(member -> network.startReplica(member, TEMPLATE));
 
@@ -118,6 +137,25 @@ class NeighborDiscoveryTest {
         .allSatisfy(neighbor ->
             assertThat(neighbor.agent.getWatermarkStore().getForGroup(OWN_GROUP))
                 .containsExactly(new GroupWatermark(OWN_GROUP, WATERMARK)));
+  }
+
+  @Test
+  void listsTheAddedMembersOfAViewOrElseTheStoredOnes() {
+    Topology topology =
+        network.startReplica(COORDINATOR, createDirectory(RENAMED_NEIGHBORS)).topology;
+
+    topology.mergeView(
+        new GroupView(
+            OWN_GROUP,
+            1,
+            1,
+            TERM,
+            COORDINATOR,
+            createMembers("orders-0-0", "orders-0-3", "orders-0-1")));
+
+    assertThat(topology.listAddedMembers())
+        .extracting(MemberName::value)
+        .containsExactly("orders-0-3", "orders-0-1", "orders-1-3", "orders-1-4", "orders-1-5");
   }
 
   @Test
@@ -181,8 +219,18 @@ class NeighborDiscoveryTest {
 
   private static CompletableFuture<List<Watermark>> startFetch(Replica coordinator) {
     CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
-    coordinator.agent.fetchWatermarks(FETCH_TIMEOUT, result::complete);
+    coordinator.agent.fetchWatermarks(
+        FETCH_TIMEOUT, answers -> result.complete(answers.watermarks()));
     return result;
+  }
+
+  private List<MemberName> fetchAwaitedNeighbors(Replica coordinator) {
+    CompletableFuture<List<MemberName>> result = new CompletableFuture<>();
+    coordinator.agent.fetchWatermarks(
+        FETCH_TIMEOUT, answers -> result.complete(answers.awaitedNeighbors()));
+    network.advanceTime(Duration.ofSeconds(6));
+    assertThat(result).isCompleted();
+    return result.join();
   }
 
   private static MemberDirectory createDirectory(List<MemberAddress> replacements) {

@@ -18,6 +18,7 @@ import io.rejoindb.simulation.invariant.CommittedLog;
 import io.rejoindb.simulation.invariant.FaultBound;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -69,7 +70,7 @@ public final class Operator {
    * if no member has a log. A member without a store rejects it, and gets an empty volume.
    */
   public boolean forceRecover() {
-    Optional<CoreHost> best = findMostUpToDateCore();
+    Optional<CoreHost> best = findMostUpToDateCore().or(this::findRecipientOfOnlyLog);
     best.ifPresent(core -> {
       sendRequest(core, "force-recover", Replica::forceRecover);
       if (!core.getStorage().hasStore()) {
@@ -110,10 +111,19 @@ public final class Operator {
     if (history.equals(best)) {
       return isBlocked && !committedLog.hasServed(best.id()) && hasAncestorLog(best);
     }
+    // A member must leave a replaced history by itself, unless the successor has lost its majority.
     return committedLog.hasServed(best.id())
-        && (isBlocked
-            || (process.getMember().isWitness()
-                && reportsObstacle(RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS)));
+        && isBlocked
+        && faultBound.isExceeded()
+        && !isHeldByMajority(best);
+  }
+
+  private boolean isHeldByMajority(History history) {
+    List<Member> members = scheduler.listDataMembers();
+    return members.stream()
+            .filter(member -> history.equals(findHistory(scheduler.getProcess(member))))
+            .count()
+        > members.size() / 2;
   }
 
   private boolean hasAncestorLog(History successor) {
@@ -177,17 +187,31 @@ public final class Operator {
   }
 
   private Optional<CoreHost> findMostUpToDateCore() {
-    List<CoreHost> cores =
-        cluster.listProcesses().stream()
-            .filter(process -> !process.isPaused() && !process.getMember().isWitness())
-            .map(ReplicaProcess::getCore)
-            .filter(core -> core != null && hasSeatInOwnLog(core))
-            .toList();
-    return cores.stream().max(Comparator.comparing(core -> core.getStatus().report(), LOG_ORDER));
+    return listDataCores().stream()
+        .filter(core -> hasSeatInLog(core, core))
+        .max(Comparator.comparing(core -> core.getStatus().report(), LOG_ORDER));
   }
 
-  private static boolean hasSeatInOwnLog(CoreHost core) {
-    MembershipEntry entry = core.getStatus().membership();
+  /** Returns a member without a log that has a seat in the log of another process. */
+  private Optional<CoreHost> findRecipientOfOnlyLog() {
+    List<CoreHost> cores = listDataCores();
+    return cores.stream()
+        .filter(core ->
+            core.getStatus().membership() == null && core.getStatus().report().representsMember())
+        .filter(core -> cores.stream().anyMatch(holder -> hasSeatInLog(core, holder)))
+        .findFirst();
+  }
+
+  private List<CoreHost> listDataCores() {
+    return cluster.listProcesses().stream()
+        .filter(process -> !process.isPaused() && !process.getMember().isWitness())
+        .map(ReplicaProcess::getCore)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static boolean hasSeatInLog(CoreHost core, CoreHost holder) {
+    MembershipEntry entry = holder.getStatus().membership();
     return entry != null && entry.membership().findSeat(core.getIdentity().self().name()) != null;
   }
 

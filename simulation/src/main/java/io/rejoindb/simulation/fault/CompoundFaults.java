@@ -155,9 +155,33 @@ final class CompoundFaults {
 
   /**
    * Wipes a majority, or nobody, and runs {@code force-recover} several times at random. Sometimes
-   * it is run once, and abandoned for the earlier volumes.
+   * an abandoned run follows.
    */
   void wipeMajorityAndForce() {
+    wipeMajority();
+    for (int i = 0; i < 3; i++) {
+      context.scheduleFault(drawPhaseDuration(), context.getGroup().operator()::forceRecover);
+    }
+    if (random.drawChance(0.3)) {
+      context.scheduleFault(context.drawLongDuration(), this::abandonForcedRecovery);
+    }
+  }
+
+  /** Runs {@code force-recover} once, and goes back to the earlier volumes. */
+  private void abandonForcedRecovery() {
+    Map<Member, SimulatedVolume> detached = wipeMajority();
+    context.scheduleFault(
+        drawPhaseDuration(),
+        () -> {
+          context.getGroup().operator().forceRecover();
+          context.scheduleFault(
+              random.drawLogUniform(MILLISECOND, 500 * MILLISECOND),
+              () -> returnToVolumes(detached));
+        });
+  }
+
+  /** Restarts a majority, or nobody, on empty volumes, and returns their earlier ones. */
+  private Map<Member, SimulatedVolume> wipeMajority() {
     List<Member> spared =
         random.drawChance(0.8) ? drawMinority(List.of()) : scheduler.listMembers();
     Map<Member, SimulatedVolume> detached = new LinkedHashMap<>();
@@ -168,20 +192,7 @@ final class CompoundFaults {
         supervisor.start(member, cluster.createVolume());
       }
     }
-    if (random.drawChance(0.3)) {
-      context.scheduleFault(
-          drawPhaseDuration(),
-          () -> {
-            context.getGroup().operator().forceRecover();
-            context.scheduleFault(
-                random.drawLogUniform(MILLISECOND, 500 * MILLISECOND),
-                () -> returnToVolumes(detached));
-          });
-      return;
-    }
-    for (int i = 0; i < 3; i++) {
-      context.scheduleFault(drawPhaseDuration(), context.getGroup().operator()::forceRecover);
-    }
+    return detached;
   }
 
   /** Restarts the members that have one of {@code volumes} on it, and most others on their own. */

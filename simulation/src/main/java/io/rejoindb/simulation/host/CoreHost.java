@@ -14,7 +14,6 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
-import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.OutsideWatermarks;
@@ -278,11 +277,13 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   }
 
   @Override
-  public void fetchWatermarks(Duration timeout, Consumer<List<Watermark>> onFetched) {
-    boolean answered = !random.drawChance(cluster.getSettings().watermarkTimeoutProbability());
-    List<Watermark> watermarks = answered ? cluster.getWatermarks().listWatermarks() : List.of();
+  public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+    double timeoutProbability = cluster.getSettings().watermarkTimeoutProbability();
+    boolean answered = !random.drawChance(timeoutProbability);
+    Answers answers =
+        timeoutProbability == 1 ? Answers.NONE : cluster.getWatermarks().createAnswers(answered);
     long delay = answered ? random.nextLong(HostSettings.MAX_BATCHING_DELAY) : timeout.toNanos();
-    process.schedule(delay, () -> deliver(_ -> onFetched.accept(watermarks)));
+    process.schedule(delay, () -> deliver(_ -> onFetched.accept(answers)));
   }
 
   @Override

@@ -14,7 +14,8 @@ import io.rejoindb.storage.log.LogOptions;
  * @param maxDiskLatency the longest time that a healthy disk takes for one storage request
  * @param batchingProbability the chance that an event waits for others to share its pass
  * @param encodesMessages whether every message passes through the wire codec
- * @param watermarkTimeoutProbability the chance that no other group answers a coordinator
+ * @param watermarkTimeoutProbability the chance that no other group answers a coordinator; 1 stands
+ *     for a cluster without other groups
  */
 public record HostSettings(
     Timing timing,

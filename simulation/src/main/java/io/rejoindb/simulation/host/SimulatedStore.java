@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.records.store.RowKey;
+import io.rejoindb.storage.AppliedRecovery;
 import io.rejoindb.storage.AppliedState;
 import io.rejoindb.storage.StateStore;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -36,6 +37,7 @@ final class SimulatedStore implements StateStore {
     static void write(Encoder out, Contents contents) {
       AppliedState.write(out, contents.applied);
       ValueCodec.writeTerm(out, contents.applied.maxRecoveryTerm());
+      out.writeList(contents.applied.recoveries(), AppliedRecovery::write);
       out.writeInt(contents.rows.size());
       contents.rows.forEach((key, value) -> {
         out.writeBytes(key.bytes());
@@ -46,7 +48,10 @@ final class SimulatedStore implements StateStore {
     static Contents read(Decoder in) {
       Contents contents =
           new Contents(
-              AppliedState.read(in).withMaxRecoveryTerm(ValueCodec.readTerm(in)), new TreeMap<>());
+              AppliedState.read(in)
+                  .withMaxRecoveryTerm(ValueCodec.readTerm(in))
+                  .withRecoveries(in.readList(AppliedRecovery::read)),
+              new TreeMap<>());
       for (int count = in.readInt(); count > 0; count--) {
         contents.rows.put(new RowKey(in.readBytes()), in.readBytes());
       }

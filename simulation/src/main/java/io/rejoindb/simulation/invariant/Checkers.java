@@ -15,7 +15,9 @@ public record Checkers(
      * Only those that a client would notice. The mutation check uses this to show that a mutant
      * gives a wrong answer, and does not merely break the rule that was removed from it.
      */
-    OUTCOMES
+    OUTCOMES,
+    /** None, so that a run can go on after a loss beyond the fault bound. */
+    NONE
   }
 
   public static Checkers attach(Cluster cluster, int dataSeatCount, int witnessCount, Scope scope) {
@@ -35,15 +37,17 @@ public record Checkers(
             cluster.getSettings().timing().trustsWitness());
     OnlyProvenReplicasCount provenReplicas = new OnlyProvenReplicasCount(generations);
     cluster.addObserver(generations);
-    cluster.addObserver(new AcknowledgedWritesSurvive());
-    cluster.addObserver(new NotAppliedWritesNeverCommit());
-    cluster.addObserver(new ReadsAreNeverStale());
-    cluster.addObserver(new KeysNeverExpireEarly());
-    cluster.addObserver(new CommittedEntriesAgree());
-    cluster.addObserver(new StateMachinesAgree());
-    cluster.addObserver(new OneCommittingLeaderPerTerm());
-    cluster.addObserver(new RefusedVolumesAreUnchanged());
-    cluster.addObserver(new NoSecondBootstrap());
+    if (scope != Scope.NONE) {
+      cluster.addObserver(new AcknowledgedWritesSurvive());
+      cluster.addObserver(new NotAppliedWritesNeverCommit());
+      cluster.addObserver(new ReadsAreNeverStale());
+      cluster.addObserver(new KeysNeverExpireEarly());
+      cluster.addObserver(new CommittedEntriesAgree());
+      cluster.addObserver(new StateMachinesAgree());
+      cluster.addObserver(new OneCommittingLeaderPerTerm());
+      cluster.addObserver(new RefusedVolumesAreUnchanged());
+      cluster.addObserver(new NoSecondBootstrap());
+    }
     if (scope == Scope.ALL) {
       cluster.addObserver(new PromisesAreDurable());
       cluster.addObserver(new AbandonedHistoriesReplaceNothing(dataSeatCount));

@@ -99,6 +99,20 @@ final class DonorScenarios {
     script.requireWrite();
   }
 
+  /**
+   * A runs on an empty volume, and the donor of its own, whose log is no later, never verifies it.
+   */
+  static void recoverBesideHungDonor(Script script) {
+    script.settle();
+    script.cutPower("ABC");
+    ReplicaProcess donor = script.startDonor(script.getVolumes("A"), 3_600 * SECOND);
+    script.settle();
+    script.startEmpty("A");
+    script.restart("BC");
+    script.requireWrite();
+    donor.crash(ExitCause.KILLED);
+  }
+
   /** A refuses a volume, and the donor of its own stops while verifying. The witness stands in. */
   static void pauseVerifyingDonor(Script script) {
     var original = script.getVolumes("A");

@@ -203,6 +203,19 @@ final class ForcedRecoveryScenarios {
     script.requireWrite();
   }
 
+  /** The witness is rolled back to the replaced history in a power cut, and C starts empty. */
+  static void rollBackWitnessToReplacedHistory(Script script) {
+    var backup = script.copyVolumes("W");
+    script.cutPower("ABCW");
+    script.restart("AW");
+    forceRecoveryFromA(script);
+    script.cutPower("ABCW");
+    script.restart("AB");
+    script.startEmpty("C");
+    script.startOn(backup);
+    script.requireWrite();
+  }
+
   /**
    * Restarts A on {@code staleVolume}, and B, C and D on empty volumes. E stays down.
    *

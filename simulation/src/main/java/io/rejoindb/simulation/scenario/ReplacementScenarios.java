@@ -3,7 +3,10 @@ package io.rejoindb.simulation.scenario;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.port.AddedMembers;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -26,7 +29,7 @@ final class ReplacementScenarios {
 
   /** The retired names match C's old membership. The group must wait for their successors. */
   static void startRetiredMembers(Script script) {
-    List<ReplicaProcess> retired = startRetiredMembersBesideRollback(script);
+    List<ReplicaProcess> retired = startRetiredMembersBesideRollback(script, () -> {});
     script.requireRefusal();
     retired.forEach(process -> process.crash(ExitCause.KILLED));
   }
@@ -39,18 +42,35 @@ final class ReplacementScenarios {
   }
 
   /**
+   * No address file lists N and O, and the other groups, which hold a later watermark, start late.
+   */
+  static void startRetiredMembersBeforeOtherGroups(Script script) {
+    Cluster cluster = script.getGroup().cluster();
+    cluster.setAddedMembers(AddedMembers.NONE);
+    cluster.getWatermarks().setReachable(false);
+    List<ReplicaProcess> retired =
+        startRetiredMembersBesideRollback(script, script::recordWatermark);
+    script.requireRefusal();
+    cluster.getWatermarks().setReachable(true);
+    script.requireObstacle("A", RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    retired.forEach(process -> process.crash(ExitCause.KILLED));
+  }
+
+  /**
    * N and O replace A and B. After a power cut C comes back rolled back to before that, the retired
    * A on its own volume, and the retired B on an empty one.
    *
    * @return the processes of A and B
    */
-  static List<ReplicaProcess> startRetiredMembersBesideRollback(Script script) {
+  static List<ReplicaProcess> startRetiredMembersBesideRollback(
+      Script script, Runnable beforePowerCut) {
     Group group = script.getGroup();
     var backup = script.copyVolumes("C");
     script.transferLeadership("C");
     ReplicaProcess first = replaceMember(script, "A", "N");
     ReplicaProcess second = replaceMember(script, "B", "O");
     script.requireWrite();
+    beforePowerCut.run();
     script.cutPower("NOC");
     // The accounting is by seat, and would count the retired names for their successors.
     group.checkers().faultBound().tolerateExcess();

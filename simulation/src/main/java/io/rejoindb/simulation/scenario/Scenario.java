@@ -38,6 +38,7 @@ public enum Scenario {
   SWAP_HOLDER_WITH_OTHER_GROUP(5, 0, DonorScenarios::swapHolderWithOtherGroup),
   RESUME_DONOR_WITH_OUTDATED_OFFER(5, 0, DonorScenarios::resumeDonorWithOutdatedOffer),
   START_EMPTY_BESIDE_VERIFYING_DONOR(3, 0, DonorScenarios::startEmptyBesideVerifyingDonor),
+  RECOVER_BESIDE_HUNG_DONOR(3, 0, DonorScenarios::recoverBesideHungDonor),
   PAUSE_VERIFYING_DONOR(5, 1, DonorScenarios::pauseVerifyingDonor),
   DECLARE_REFUSING_MEMBER_LOST(3, 0, DonorScenarios::declareRefusingMemberLost),
   DONATE_VOTER_BESIDE_ABSENT_MEMBER(3, 0, DonorScenarios::donateVoterBesideAbsentMember),
@@ -54,6 +55,9 @@ public enum Scenario {
   START_RETIRED_MEMBERS(3, 0, ReplacementScenarios::startRetiredMembers),
   START_RETIRED_MEMBERS_WITH_OUTDATED_FILES(
       3, 0, ReplacementScenarios::startRetiredMembersWithOutdatedFiles),
+  START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS(
+      3, 0, ReplacementScenarios::startRetiredMembersBeforeOtherGroups),
+  RECOVER_BEFORE_OTHER_GROUPS(3, 0, RecoveryScenarios::recoverBeforeOtherGroups),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_TWINS_IN_TURN(3, 0, RecoveryScenarios::pauseTwinsInTurn),
   ABANDON_HISTORY_OF_MAJORITY(
@@ -72,6 +76,8 @@ public enum Scenario {
   FORCE_ABANDONED_HISTORY_AGAIN(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::forceAbandonedHistoryAgain),
   ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
+  ROLL_BACK_WITNESS_TO_REPLACED_HISTORY(
+      3, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::rollBackWitnessToReplacedHistory),
   ELECT_WITH_ROLLED_BACK_VOTER(5, 0, QuorumScenarios::electWithRolledBackVoter),
   ACKNOWLEDGE_THROUGH_CLONE(3, 0, QuorumScenarios::acknowledgeThroughClone),
   LOSE_POWER_BEFORE_FSYNC(3, 0, QuorumScenarios::losePowerBeforeFsync),
@@ -108,6 +114,8 @@ public enum Scenario {
       1,
       Witness.UNTRUSTED,
       script -> WitnessScenarios.recoverBesideBrokenWitnessLink(script, "BC")),
+  RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS(
+      5, 1, Witness.UNTRUSTED, WitnessScenarios::recoverBesideBrokenLinkAndAbsentWitness),
   DECLARE_MEMBER_LOST_BESIDE_WITNESS(
       5, 1, Witness.UNTRUSTED, WitnessScenarios::declareMemberLostBesideWitness),
   LOSE_MEMBER_IN_POWER_CUT(5, 1, WitnessScenarios::loseMemberInPowerCut),
@@ -159,8 +167,17 @@ public enum Scenario {
 
   /** Runs the scenario. {@code seed} varies only delays, latencies and ids. */
   public RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
+    return run(seed, output, scope, createSettings(witness));
+  }
+
+  /** Returns whether {@link #run} differs from the default settings in a way that has an effect. */
+  boolean hasTrustedWitness() {
+    return witness == Witness.TRUSTED && shape.witnessCount() > 0;
+  }
+
+  RunResult run(long seed, Trace.Output output, Checkers.Scope scope, HostSettings settings) {
     Environment environment = Environment.create(seed, output);
-    Script script = new Script(Group.create(environment, shape, createSettings(witness), scope));
+    Script script = new Script(Group.create(environment, shape, settings, scope));
     return RunResult.capture(
         seed,
         environment,

@@ -3,9 +3,12 @@ package io.rejoindb.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import java.util.List;
@@ -54,11 +57,41 @@ final class WitnessScenarios {
     script.submitWrites();
     script.settle();
     script.cutPower("ABCDEW");
-    script.dropMessages((sender, recipient, _) ->
-        "AW".contains(sender.name().value()) && "AW".contains(recipient.name().value()));
+    dropMessagesBetween(script, "AW");
     script.startEmpty(emptyNames);
     script.restart("ABCDEW".replace(emptyNames, ""));
     script.requireWrite();
+  }
+
+  /**
+   * Only A has the entry that makes the stopped witness absent. After a power cut B starts empty,
+   * and the link between A and E is down.
+   */
+  static void recoverBesideBrokenLinkAndAbsentWitness(Script script) {
+    script.dropMessages((_, _, message) ->
+        message instanceof Message.Append append
+            && append.entries().stream().anyMatch(WitnessScenarios::hasAbsentWitness));
+    script.cutPower("W");
+    CoreHost leader = requireNonNull(script.listProcesses("A").getFirst().getCore());
+    script.require(
+        "A makes W absent",
+        () -> hasAbsentWitness(requireNonNull(leader.getStatus().membership())));
+    script.settle();
+    script.cutPower("ABCDE");
+    dropMessagesBetween(script, "AE");
+    script.startEmpty("B");
+    script.restart("ACDE");
+    script.requireWrite();
+  }
+
+  private static boolean hasAbsentWitness(LogEntry entry) {
+    return entry instanceof MembershipEntry membership
+        && membership.membership().countSeats(seat -> seat.isWitness() && seat.isAbsent()) > 0;
+  }
+
+  private static void dropMessagesBetween(Script script, String names) {
+    script.dropMessages((sender, recipient, _) ->
+        names.contains(sender.name().value()) && names.contains(recipient.name().value()));
   }
 
   static void cutPowerAfterWriteWithoutDAndE(Script script) {

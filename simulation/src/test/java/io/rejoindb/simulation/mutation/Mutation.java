@@ -241,6 +241,9 @@ enum Mutation {
           "consensus.recovery.RecoveryConditions",
           "other.report().addedMembers().stream()",
           "evidence.getOwn().report().addedMembers().stream()")),
+  RECOVERY_PRECEDES_OTHER_GROUPS(
+      Scenario.START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS,
+      new Patch("consensus.recovery.Assessor", "awaitedNeighbors.isEmpty()", "true")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,

@@ -54,6 +54,20 @@ class BeyondFaultBoundTest {
       value = "Only the operator can know that A runs",
       withExceptions = Violation.class)
   void aCloneAndAFalseDeclarationDoNotMakeASecondLeader() {
+    declareServingLeaderLostBesideAClone();
+
+    requireNoLeaderAmong("BC");
+  }
+
+  @Test
+  void aCloneAndAFalseDeclarationWaitForUnreachableOtherGroups() {
+    group.cluster().getWatermarks().setReachable(false);
+    declareServingLeaderLostBesideAClone();
+
+    requireNoLeaderAmong("BC");
+  }
+
+  private void declareServingLeaderLostBesideAClone() {
     var originals = script.listProcesses("AB");
     var copy = script.copyVolumes("B");
     script.partition(originals);
@@ -64,8 +78,6 @@ class BeyondFaultBoundTest {
     script.settle();
     var lost = originals.getFirst().getMember();
     group.operator().declareLost(lost, member -> !member.equals(lost));
-
-    requireNoLeaderAmong("BC");
   }
 
   private void requireNoLeaderAmong(String names) {

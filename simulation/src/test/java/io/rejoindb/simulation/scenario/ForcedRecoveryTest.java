@@ -18,7 +18,6 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Needs a log that was never compacted, which no {@link Scenario} has. */
 class ForcedRecoveryTest {
@@ -59,9 +58,6 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a member with a seat in its own log can force a recovery",
-      withExceptions = AssertionError.class)
   void recoversIfOnlyAReplacementWithoutASeatHasALog() {
     startReplacementWithoutSeat();
     script.cutPower("ABC");

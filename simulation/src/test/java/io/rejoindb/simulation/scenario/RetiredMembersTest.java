@@ -1,34 +1,49 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.kernel.Violation;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** A single group without a witness. */
 class RetiredMembersTest {
+  private final Group group =
+      Group.create(
+          Environment.create(0, Trace.Output.NONE),
+          new Group.Shape(3, 0),
+          Scenario.SETTINGS,
+          Checkers.Scope.ALL);
+
   @Test
   @ExpectedToFail(
-      value =
-          "With addresses from a template, no witness and no other group, nothing names the successors",
+      value = "An address template names no successor",
       withExceptions = Violation.class)
   void groupWaitsForSuccessorsThatNoAddressFileLists() {
-    Group.Shape shape = new Group.Shape(3, 0);
-    Script script =
-        new Script(
-            Group.create(
-                Environment.create(0, Trace.Output.NONE),
-                shape,
-                Scenario.SETTINGS,
-                Checkers.Scope.ALL));
-    script.getGroup().cluster().setAddedMembers(AddedMembers.NONE);
+    group.cluster().setAddedMembers(AddedMembers.NONE);
+
+    requireRefusalBesideRetiredMembers();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No running process has a file that names a successor",
+      withExceptions = Violation.class)
+  void groupWaitsForSuccessorsIfEveryAddressFileIsOutdated() {
+    Stream.of("A", "B", "C").map(MemberName::new).forEach(group.cluster()::revertAddressFile);
+
+    requireRefusalBesideRetiredMembers();
+  }
+
+  private void requireRefusalBesideRetiredMembers() {
+    Script script = new Script(group);
     script.createGroup("A");
-
-    ReplacementScenarios.startRetiredMembersBesideRollback(script);
-
+    ReplacementScenarios.startRetiredMembersBesideRollback(script, () -> {});
     script.requireRefusal();
   }
 }

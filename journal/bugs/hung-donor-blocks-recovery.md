@@ -1,0 +1,15 @@
+# A donor with a hung disk blocked a recovery that did not need it
+
+**Found by** reading the rules for stalled volumes, and reproduced in the simulator.
+
+**How it showed.** A member ran on an empty volume, and the process to which its own was attached never finished verifying it. The group stayed down until that process was stopped.
+
+**Cause.** A recovery waited for every verification, even if the result could change nothing.
+
+**Fix.** It waits only if the offered log is later than the coordinator's, is not known yet, or the seat needs the donor.
+
+**What remains.** In those cases the wait has no timeout, and `status` names the process to stop. A hung verification cannot be told from that of a large store, and going on would give up the only copy of the last entries.
+
+**Cost.** None.
+
+**Tests.** The scenario `RECOVER_BESIDE_HUNG_DONOR` and its mutant in `MutationTest`. `HungDonorTest` is expected to fail, and shows a later log.

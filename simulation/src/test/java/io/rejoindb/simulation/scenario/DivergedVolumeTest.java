@@ -1,0 +1,54 @@
+package io.rejoindb.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery beyond the fault bound has lost writes, and the volume that holds them returns. */
+class DivergedVolumeTest {
+  private final Script script =
+      new Script(
+          Group.create(
+              Environment.create(0, Trace.Output.NONE),
+              new Group.Shape(3, 0),
+              Scenario.SETTINGS,
+              Checkers.Scope.NONE));
+
+  /**
+   * The leader compacts its log beyond the end of A's, so that no entry can be compared. A lost
+   * recovery has the same position as the one that replaces it.
+   */
+  @ParameterizedTest(name = "{0} lost recoveries")
+  @ValueSource(ints = {0, 1})
+  void snapshotDoesNotReplaceCommittedEntriesThatItLacks(int lostRecoveryCount) {
+    script.createGroup("A");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    var backups = script.copyVolumes("BC");
+    for (int i = 0; i < lostRecoveryCount; i++) {
+      script.cutPower("ABC");
+      script.restart("ABC");
+      script.requireWrite();
+    }
+    script.requireCompaction();
+    script.cutPower("ABC");
+    var intactVolume = script.getVolumes("A");
+    script.startOn(backups);
+    script.startEmpty("A");
+    for (int i = 0; i < 4; i++) {
+      script.requireCompaction();
+    }
+    script.cutPower("A");
+    long installCount = script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED);
+
+    script.startOn(intactVolume);
+
+    script.require("A refuses its volume", script.listProcesses("A").getFirst()::hasRefusedVolume);
+    assertThat(script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED)).isEqualTo(installCount);
+  }
+}
