@@ -55,7 +55,6 @@ run kept no log. Since 2141fdc, a leader had become replaceable after 120 ms of 
 
 Still open:
 
-- A long transaction whose keys expire during each of its four attempts is refused.
 - Eight `MSET`s of 65,000 keys delay small requests by 200 to 300 ms.
 
 ## Transactions on all slots

@@ -2,10 +2,17 @@
 
 **Found by** a review of the [fairness measurements](../fairness.md).
 
-**How it showed.** The repeat of a long writing transaction with a command without a key makes all other writes of its group get `NOTAPPLIED`. While two requests of over 128 MiB of work run, a third is refused. A long transaction is refused if one of its keys expires during each attempt.
+| How it showed | Cause | Fix | Test in `LongWriteTest` |
+| --- | --- | --- | --- |
+| While two requests of over 128 MiB of work ran, a third was refused | Its wait for a permit counted as time in the queue | It waits | `thirdRequestOfUnlimitedWorkIsNotRefused` |
+| A long transaction was refused if one of its keys expired during each attempt | No lock keeps a key from expiring | If that happens during a repeat, the next runs at a time in the future, and an entry of exactly that time merges it | `transactionCompletesAlthoughOneOfItsKeysExpiresInEachAttempt`, `repeatAfterAnExpiryTakesEffectAtTheTimeAtWhichItRan` |
+| The repeat of a long writing transaction with `DBSIZE` made all other writes get `NOTAPPLIED` | It locked all slots | It covers one slot, and the merge corrects the count | `longTransactionWithAKeylessCommandDoesNotBlockOtherWrites`, `keyCountsIncludeTheChangesToOtherSlotsBeforeTheMerge` |
 
-**Cause.** The repeat locks all slots and has no work limit. The two permits have no time limit. An expiry is a conflict even while the slot is locked.
+Running the first repeat in the future made the usual case, a single expiry, wait for nothing. Holding the logged clock back was rejected: other writes would see expired keys as live.
 
-**Open.** No fix has been tried yet.
+**Cost.** Such a repeat keeps its slots locked for about twice its duration, and up to 50 ms more.
 
-**Test.** In `LongWriteTest`, `longTransactionWithAKeylessCommandDoesNotBlockOtherWrites`, `thirdRequestOfUnlimitedWorkIsNotRefused` and `transactionCompletesAlthoughOneOfItsKeysExpiresInEachAttempt`, all expected to fail.
+**Open.** With `KEYS`, `SCAN`, `RANDOMKEY` or a flush, the repeat still locks all slots. Ordering the transaction at its snapshot instead would be wrong: a client could see a later write to another slot, and then
+miss the transaction's own. A third request of unlimited work is still refused if it has a value of over 128 KiB, since all other large values would wait behind it.
+
+**Test.** `longTransactionThatListsKeysDoesNotBlockOtherWrites`, expected to fail.

@@ -33,12 +33,10 @@ import io.rejoindb.records.store.RowView;
 import io.rejoindb.records.store.StoreListener;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,20 +139,9 @@ public final class RecordService {
 
   /** Returns roughly the space that {@code slots} take. The caller holds a snapshot. */
   public long estimateBytes(SlotSet slots) {
-    try {
-      RocksStateStore current = requireNonNull(store);
-      // The sizes of ranges omit the blob files, so they give only a fraction.
-      ToDoubleFunction<SlotSet> rangeBytes =
-          set ->
-              SlotRows.listRanges(set).stream()
-                  .mapToDouble(range -> (double) current.estimateRangeBytes(range))
-                  .sum();
-      double fraction =
-          rangeBytes.applyAsDouble(slots) / (1 + rangeBytes.applyAsDouble(SlotSet.ALL));
-      return Math.round(Math.min(1, fraction) * (double) current.getSizeBytes());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    RocksStateStore current = requireNonNull(store);
+    return SlotRows.listRanges(slots).stream().mapToLong(current::estimateRangeBytes).sum()
+        + current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key));
   }
 
   /** Creates this replica's one {@link ShadowService}. */
@@ -276,7 +263,11 @@ public final class RecordService {
     try (RowView rows = current == null ? null : current.tryOpenSnapshot()) {
       return current == null || rows == null
           ? SlotSizes.EMPTY
-          : SlotSizes.measureSlots(rows, slots, current::estimateRangeBytes);
+          : SlotSizes.measureSlots(
+              rows,
+              slots,
+              current::estimateRangeBytes,
+              current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key)));
     }
   }
 

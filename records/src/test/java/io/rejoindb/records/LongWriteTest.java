@@ -251,12 +251,75 @@ class LongWriteTest {
   }
 
   @Test
+  void longTransactionWithAKeylessCommandDoesNotBlockOtherWrites() {
+    assertDoesNotBlockOtherWrites("DBSIZE");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The repeat locks all slots for as long as it runs",
       withExceptions = AssertionError.class)
-  void longTransactionWithAKeylessCommandDoesNotBlockOtherWrites() {
+  void longTransactionThatListsKeysDoesNotBlockOtherWrites() {
+    assertDoesNotBlockOtherWrites("KEYS *");
+  }
+
+  @Test
+  void keyCountsIncludeTheChangesToOtherSlotsBeforeTheMerge() {
+    List<String> commands = new ArrayList<>(List.of("DBSIZE", "INCR {t}a", "DBSIZE"));
+    commands.addAll(Collections.nCopies(9, LONG_STEP));
+    SteppedConnection connection = replica.connect().sendTransaction(commands);
+    replica.runUntilIdle();
+
+    finishAttemptAfter("SET b 1", "SET c 1");
+
+    assertThat(connection.getReplies()).containsExactly("[3 1 4" + " 1000".repeat(9) + "]");
+    assertThat(replica.call("DBSIZE")).isEqualTo("4");
+  }
+
+  /** The second repeat runs 20 ms ahead, and the next entry is 50 ms later. */
+  @Test
+  void repeatAfterAnExpiryTakesEffectAtTheTimeAtWhichItRan() {
+    replica.start("SET {t}a 1 PX 10", "SET {t}b 1 PX 25", "SET {t}c 1 PX 35");
+    SteppedConnection connection =
+        replica.start(
+            LONG_TXN + " DO 2 GET {t}a DO 2 GET {t}b DO 2 PTTL {t}c DO 2 INCR {t}d", "GETDEL {t}c");
+    finishAttemptAfter("SET {t}e 1");
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.advanceTime(Duration.ofMillis(10));
+    replica.start("SET other 1"); // Advances the logged clock.
+    replica.deliverResults(results);
+    replica.releaseAll();
+    assertThat(connection.getReplies()).isEmpty();
+    assertThat(replica.call("MGET {t}b {t}d")).isEqualTo("[1 nil]");
+
+    replica.loop.advanceTime(Duration.ofMillis(50));
+    replica.runUntilIdle();
+
+    assertThat(connection.getReplies()).containsExactly("[1 [1000 nil nil 5 1]]", "nil");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One entry fills the window of unapplied changes",
+      withExceptions = AssertionError.class)
+  void smallWriteDoesNotWaitForTheApplyOfALargeMset() {
+    replica.start(createLargeMset("a"));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.isApplyHeld = true;
+    replica.deliverResults(results);
+
+    assertThat(replica.start("INCR b").getReplies()).containsExactly("1");
+  }
+
+  private static String createLargeMset(String tag) {
+    return "MSET"
+        + String.join(
+            "", SchedulingTest.createCommands(65_000, index -> " {" + tag + "}" + index + " v"));
+  }
+
+  private void assertDoesNotBlockOtherWrites(String keylessCommand) {
     List<String> commands = new ArrayList<>(Collections.nCopies(9, LONG_STEP));
-    Collections.addAll(commands, "DBSIZE", "INCR {t}a");
+    Collections.addAll(commands, keylessCommand, "INCR {t}a");
     replica.connect().sendTransaction(commands);
     replica.runUntilIdle();
     finishAttemptAfter("SET b 1");
@@ -268,9 +331,6 @@ class LongWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Two requests keep both permits for as long as they run",
-      withExceptions = AssertionError.class)
   void thirdRequestOfUnlimitedWorkIsNotRefused() {
     replica.start(UNLIMITED_TXN);
     replica.start(UNLIMITED_TXN);
@@ -285,11 +345,8 @@ class LongWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An expiry is a conflict even for an attempt that has locked its slot",
-      withExceptions = AssertionError.class)
   void transactionCompletesAlthoughOneOfItsKeysExpiresInEachAttempt() {
-    int keyCount = 8;
+    int keyCount = 200;
     replica.start(
         SchedulingTest.createCommands(
             keyCount, index -> "SET {t}" + index + " v PX " + (index + 1)));
@@ -298,7 +355,8 @@ class LongWriteTest {
     SteppedConnection connection = replica.start(LONG_TXN + reads + " DO 2 INCR {t}a");
 
     while (connection.getReplies().isEmpty()) {
-      List<Runnable> results = replica.runWorkersAndWithholdResults();
+      List<Runnable> results =
+          replica.hasWorkerTasks() ? replica.runWorkersAndWithholdResults() : List.of();
       replica.advanceTime(Duration.ofMillis(1));
       replica.deliverResults(results);
     }

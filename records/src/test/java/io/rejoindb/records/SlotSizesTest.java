@@ -43,6 +43,6 @@ class SlotSizesTest {
 
   private SlotSizes measureSlots() {
     return SlotSizes.measureSlots(
-        group.openSnapshot(), SlotSet.ALL, range -> 700L * group.getRows(range).size());
+        group.openSnapshot(), SlotSet.ALL, range -> 700L * group.getRows(range).size(), 0);
   }
 }

@@ -203,6 +203,10 @@ final class SteppedReplica implements ServingPort, Workers {
     return results;
   }
 
+  boolean hasWorkerTasks() {
+    return !workerTasks.isEmpty();
+  }
+
   /** Runs the oldest held task, but none that follows from it. */
   void runHeldTask() {
     workerTasks.removeFirst().getValue().run();

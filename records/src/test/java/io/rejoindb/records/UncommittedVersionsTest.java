@@ -41,7 +41,7 @@ class UncommittedVersionsTest {
 
   @Test
   void fourthAttemptOfALargeTransactionStaysWithinTheSkippedVersions() {
-    replica.start("SET {t}1 v PX 10", "SET {t}2 v PX 20", "SET {t}3 v PX 30");
+    replica.start("SET {t}1 v PX 10", "SET {t}2 v PX 20", "SET {t}3 v PX 45");
     replica.heldPools.add(Workers.Pool.LONG_WRITES);
     SteppedConnection connection =
         replica.start(
@@ -50,13 +50,15 @@ class UncommittedVersionsTest {
     long committedVersion = 0;
     for (int conflictCount = 1; conflictCount <= 3; conflictCount++) {
       List<Runnable> results = replica.runWorkersAndWithholdResults();
-      replica.advanceTime(Duration.ofMillis(10));
+      // The third attempt runs 20 ms ahead, so only a longer one meets an expiry.
+      replica.advanceTime(Duration.ofMillis(conflictCount == 3 ? 30 : 10));
       committedVersion = getLastVersion();
       replica.isCommitHeld = conflictCount == 3;
       replica.deliverResults(results);
     }
     replica.start("SET b 1");
     replica.releaseAll();
+    replica.advanceTime(Duration.ofMillis(200));
     assertThat(connection.getReplies()).singleElement().asString().startsWith("[1 [0 1 0");
     assertThat(Long.parseLong(replica.call("RJ.VERSION b")))
         .isBetween(committedVersion, committedVersion + SKIPPED_VERSION_COUNT);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread at a time calls {@link #apply}; the other methods may run concurrently with it.
  * Nothing runs concurrently with {@link #close}. Any method throws {@link CorruptDataException} for
  * a failed checksum, and {@link io.rejoindb.storage.disk.DiskFullException} if it had no effect for
- * lack of space and may be retried. Every other {@code IOException} is fatal.
+ * lack of space and may be retried. After a {@link io.rejoindb.storage.disk.QuotaExceededException}
+ * the store must be opened again. Every other {@code IOException} is fatal.
  */
 public interface StateStore extends Closeable {
   /** Opens and checks stores. A store is a flat directory of files. */

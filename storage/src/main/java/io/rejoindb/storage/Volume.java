@@ -237,6 +237,20 @@ public final class Volume implements ImageProvider, Closeable {
   }
 
   /**
+   * Takes the place of {@link #runMaintenance} while the store waits for space: deletes the flushed
+   * and the unused segments, which the log would otherwise keep for its own reuse.
+   *
+   * @return the log's base
+   */
+  public LogPosition deleteFlushedLog() throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      root.deleteReplacedData();
+      data.log().reclaimSpace(data.store().getFlushedIndex());
+      return data.log().getRange().base();
+    }
+  }
+
+  /**
    * Frees the log that was kept for a larger store, and returns whether maintenance must follow. It
    * is for a quiet volume, and runs on the thread of {@link #runMaintenance}.
    */

@@ -25,7 +25,6 @@ class DiskQuotaTest {
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  /** RocksDB cannot resume after that error, so a flush that gets it ends the process. */
   @Test
   void leaderAtItsQuotaIsReplacedAndRejoinsOnceThatIsLifted() throws Exception {
     QuotaFaults faults = new QuotaFaults(clusters.createDirectory());
@@ -37,7 +36,6 @@ class DiskQuotaTest {
     MemberName member = cluster.waitForLeader(GROUP);
     ServerProcess process = cluster.getProcess(member);
 
-    process.expectExit();
     faults.exhaustQuota(process.getVolume());
     RECORDS.writeAll(client);
     waitForOtherLeader(cluster, member);
@@ -52,5 +50,30 @@ class DiskQuotaTest {
     RECORDS.assertIntact(client);
     assertThat(process.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
     load.verify();
+  }
+
+  /** The log has room, so the quota meets a flush. */
+  @Test
+  void storeAtItsQuotaResumesWithoutARestart() throws Exception {
+    QuotaFaults faults = new QuotaFaults(clusters.createDirectory());
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(
+                Clusters.createLayout(1, 1), 0, Clusters.STABLE_LEADER, faults.getLauncher()));
+    RejoinClient client = clusters.connect(cluster);
+    MemberName member = cluster.waitForLeader(GROUP);
+    ServerProcess process = cluster.getProcess(member);
+
+    faults.exhaustQuota(process.getVolume().resolve("data-1/store"));
+    RECORDS.writeAll(client);
+    RECORDS.writeAll(client);
+    waitForReason(cluster, member, "Its disk is full");
+
+    faults.liftQuota();
+    cluster.waitUntilHealthy();
+    moveLeaderTo(cluster, member);
+    RECORDS.assertIntact(client);
+    assertThat(process.getHandle().isAlive()).isTrue();
+    assertThat(process.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
   }
 }

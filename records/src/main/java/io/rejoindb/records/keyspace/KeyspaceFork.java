@@ -21,6 +21,9 @@ public final class KeyspaceFork {
    */
   boolean hasConflict;
 
+  /** Whether a change of ownership is a conflict for any slot. */
+  boolean requiresUnchangedOwnership;
+
   private final long baseVersion;
   private final long maxVersion;
   private final long clockMillis;
@@ -31,6 +34,8 @@ public final class KeyspaceFork {
   private final List<ChunkWriter.StagedValue> stagedValues;
   private @Nullable ForkWriter writer;
   private long baseKeyCount;
+  private long missedKeyCount;
+  private long leadMillis;
 
   /** A fork without {@code creationCounts} is a dry run. */
   KeyspaceFork(
@@ -50,6 +55,32 @@ public final class KeyspaceFork {
     tokenPolicy = parent.getTokens().getPolicy();
   }
 
+  /** Makes the fork run {@code millis} after the logged clock, and unusable before that time. */
+  public void advanceClock(long millis) {
+    leadMillis = millis;
+  }
+
+  /** Returns the time at which the fork runs, unless its snapshot has a later one. */
+  public long getClockMillis() {
+    return clockMillis + leadMillis;
+  }
+
+  public void requireUnchangedOwnership() {
+    requiresUnchangedOwnership = true;
+  }
+
+  /** Returns by how much other requests had changed the key count when the fork was merged. */
+  public long getMissedKeyCount() {
+    return missedKeyCount;
+  }
+
+  /** Returns twice the fork's duration if a key that it saw has expired by then, and else 0. */
+  long computeLeadMillis(long loggedClockMillis) {
+    return requireNonNull(writer).earliestLiveExpiryTime <= loggedClockMillis
+        ? 2 * (loggedClockMillis - clockMillis)
+        : 0;
+  }
+
   /** Returns the fork's writer. It may block on the disk. */
   public KeyspaceWriter openWriter(RowReader snapshot) {
     ForkWriter opened =
@@ -64,6 +95,9 @@ public final class KeyspaceFork {
     } else {
       // Past its reservation a fork cannot be merged, but its ids must be unused in the snapshot.
       metadata.enterReservation(baseVersion, maxVersion);
+      if (leadMillis > 0) {
+        metadata.clockMillis = Math.max(metadata.clockMillis, getClockMillis());
+      }
     }
     AgreedTime forkTime =
         new AgreedTime(metadata.clockMillis, Math.max(time.currentMillis(), metadata.clockMillis));
@@ -85,7 +119,8 @@ public final class KeyspaceFork {
    */
   public boolean needsMerge() {
     ForkWriter result = requireNonNull(writer);
-    return result.overlay.getOpenBytes() > 0
+    return leadMillis > 0
+        || result.overlay.getOpenBytes() > 0
         || result.getTokens().hasWithheldResults()
         || result.getCreationLog().wasQueried();
   }
@@ -116,6 +151,7 @@ public final class KeyspaceFork {
     parent.expiryIndex.includeRowsOf(result.expiryIndex);
     parent.getChunks().mergeStagingState(result.getChunks());
     parent.getCreationLog().addCreations(result.getCreationLog());
+    missedKeyCount = metadata.keyCount - baseKeyCount;
     metadata.keyCount += result.getKeyCount() - baseKeyCount;
     return true;
   }

@@ -54,6 +54,15 @@ public final class KeyspaceForks {
     return true;
   }
 
+  public boolean isAheadOfClock(KeyspaceFork fork) {
+    return fork.getClockMillis() > parent.getLoggedClockMillis();
+  }
+
+  /** Returns how far ahead a repeat of the finished {@code fork} must run to avoid its expiries. */
+  public long computeLeadMillis(KeyspaceFork fork) {
+    return fork.computeLeadMillis(parent.getLoggedClockMillis());
+  }
+
   public void closeFork(KeyspaceFork fork) {
     openForks.remove(fork);
   }
@@ -66,7 +75,8 @@ public final class KeyspaceForks {
   }
 
   void recordChangeOfSlots(BitSet slots) {
-    openForks.forEach(fork -> fork.hasConflict |= fork.slots.intersects(slots));
+    openForks.forEach(fork ->
+        fork.hasConflict |= fork.requiresUnchangedOwnership || fork.slots.intersects(slots));
   }
 
   void recordChangeOfAllSlots() {

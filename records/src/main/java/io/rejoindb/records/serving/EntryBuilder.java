@@ -71,14 +71,22 @@ final class EntryBuilder {
       if (groupState != null) {
         keyspace.updateGroupState(groupState);
       }
-      boolean canRunCommands = keyspace.beginEntry(time, elapsedMillis);
+      LongWrite dueWrite = turns.takeDueWrite(time);
+      boolean canRunCommands =
+          keyspace.beginEntry(dueWrite == null ? time : dueWrite.limitTime(time), elapsedMillis);
       listener.onEntryStarted(keyspace.getLoggedClockMillis(), keyspace::getOwnership);
       if (!isShadow) {
         sweeper.startSweepIfDue(time, nowNanos);
         migrator.startStepIfDue(nowNanos);
       }
-      boolean hasMoreWork =
-          canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
+      boolean hasMoreWork;
+      if (dueWrite != null) {
+        runOnlyMerge(dueWrite.queue, canRunCommands, proposal, nowNanos);
+        hasMoreWork = true;
+      } else {
+        hasMoreWork =
+            canRunCommands ? runTurns(proposal, nowNanos) : runOnlySweeper(proposal, nowNanos);
+      }
       window.proposeEntry(proposal);
       return hasMoreWork && window.canIssueVersions();
     } catch (RuntimeException | Error failure) {
@@ -112,6 +120,16 @@ final class EntryBuilder {
       }
     }
     return scheduler.hasReadyQueue() || (stager.hasChunk() && stager.isWindowOpen());
+  }
+
+  /** The entry has the time of a fork, which is too early for a request that has arrived since. */
+  private void runOnlyMerge(
+      WriteQueue queue, boolean canRunCommands, Proposal proposal, long nowNanos) {
+    if (canRunCommands) {
+      turns.runFirstRequest(queue, proposal, nowNanos);
+    } else {
+      scheduler.resumeQueue(queue);
+    }
   }
 
   /** Imports must not wait, or two groups that export to each other would block each other. */

@@ -2,6 +2,7 @@ package io.rejoindb.records.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.resp.RequestDecoder;
@@ -32,6 +33,18 @@ final class LongWrite {
   boolean isOnWorker;
   boolean hasStagedResults;
   int conflictCount;
+
+  /** How far ahead of the logged clock an attempt runs. It is 0 until a repeat meets an expiry. */
+  long leadMillis;
+
+  /** Whether the finished attempt waits until the time at which it ran. */
+  boolean isWaitingForClock;
+
+  boolean hasWaitedForClock;
+
+  /** What has been added to the attempt's replies to {@code DBSIZE}. */
+  long addedKeyCount;
+
   private volatile boolean isCancelled;
 
   /** Written by the worker before it hands the request back. */
@@ -56,6 +69,13 @@ final class LongWrite {
     long firstCount =
         MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES;
     return Math.min(firstCount << (2 * conflictCount), MAX_VERSION_COUNT);
+  }
+
+  /** Returns {@code time}, with a lower bound of at most the time at which the attempt ran. */
+  AgreedTime limitTime(AgreedTime time) {
+    return new AgreedTime(
+        Math.min(time.reachedMillis(), requireNonNull(fork).getClockMillis()),
+        time.currentMillis());
   }
 
   /** Makes a running attempt end soon. */

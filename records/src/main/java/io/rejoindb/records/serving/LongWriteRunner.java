@@ -3,6 +3,7 @@ package io.rejoindb.records.serving;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
 import io.rejoindb.records.keyspace.LargeValue;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the requests that are too long for the executor's loop, each in a {@link KeyspaceFork}
@@ -21,7 +23,9 @@ import java.util.concurrent.Semaphore;
  *
  * <p>The first attempt is optimistic. If it changes something and its slots have changed meanwhile,
  * it is repeated while other writes to those slots wait. Safety rests on the check at the merge
- * alone; the lock only lets the attempt succeed.
+ * alone; the lock only lets the attempt succeed. No lock keeps keys from expiring, so if one
+ * expires during a repeat, the next runs at a time in the future, and is merged by an entry of
+ * exactly that time.
  */
 final class LongWriteRunner {
   /**
@@ -31,6 +35,10 @@ final class LongWriteRunner {
   private static final int MAX_ADMITTED_COUNT = 3;
 
   private static final int MAX_CONFLICT_COUNT = 3;
+
+  /** Bounds the wait after a step of the clocks, which looks like a long attempt. */
+  private static final long MAX_LEAD_MILLIS = 10_000;
+
   private static final Reply CONFLICT_ERROR =
       Reply.error(
           "NOTAPPLIED the keys of this long request kept changing while it ran; retry it, or split it");
@@ -125,10 +133,23 @@ final class LongWriteRunner {
         endAttempt(write);
         return false;
       }
-      if (!fork.needsMerge() || forks.tryMergeFork(fork)) {
+      if (!write.hasWaitedForClock && write.leadMillis > 0 && forks.isAheadOfClock(fork)) {
+        write.isWaitingForClock = true;
+        return false;
+      }
+      if (!fork.needsMerge()) {
+        return true;
+      }
+      if (forks.tryMergeFork(fork)) {
+        queue.getFirstRequest().addToKeyCounts(fork.getMissedKeyCount() - write.addedKeyCount);
+        write.addedKeyCount = fork.getMissedKeyCount();
         return true;
       }
       if (write.conflictCount < MAX_CONFLICT_COUNT) {
+        if (write.conflictCount > 0) {
+          write.leadMillis =
+              Math.clamp(forks.computeLeadMillis(fork), write.leadMillis, MAX_LEAD_MILLIS);
+        }
         endAttempt(write);
         write.conflictCount++;
         scheduler.resumeQueue(queue);
@@ -143,12 +164,37 @@ final class LongWriteRunner {
     return true;
   }
 
+  /**
+   * Ends the wait of the earliest attempt whose time has come, or from which the clocks have moved
+   * away, and returns it. The caller must advance or resume its queue.
+   */
+  @Nullable LongWrite takeDueWrite(AgreedTime time) {
+    LongWrite due = null;
+    long minRemainingMillis = Long.MAX_VALUE;
+    for (LongWrite write : admittedWrites.values()) {
+      if (write.isWaitingForClock) {
+        long remainingMillis = requireNonNull(write.fork).getClockMillis() - time.reachedMillis();
+        if ((remainingMillis <= 0 || remainingMillis > 2 * MAX_LEAD_MILLIS)
+            && remainingMillis < minRemainingMillis) {
+          due = write;
+          minRemainingMillis = remainingMillis;
+        }
+      }
+    }
+    if (due != null) {
+      due.isWaitingForClock = false;
+      due.hasWaitedForClock = true;
+    }
+    return due;
+  }
+
   /** The owner of the staged values cannot wait, since all other large values would wait too. */
   private boolean tryWaitForPermit(WriteQueue queue) {
     if (queue.getFirstRequest().isAbandoned() || stager.isOwner(queue)) {
       return false;
     }
     removeRequest(queue);
+    queue.hasWaitedForPermit = true;
     if (unlimitedWorkPermits.availablePermits() > 0) {
       addRequest(queue);
     } else {
@@ -198,6 +244,12 @@ final class LongWriteRunner {
   private void startAttempt(LongWrite write, Proposal proposal) {
     write.fork =
         forks.openFork(write.slots, write.estimateVersionCount(), stager.isOwner(write.queue));
+    write.fork.advanceClock(write.leadMillis);
+    if (write.queue.getFirstRequest().countsKeysBesideOneSlot()) {
+      write.fork.requireUnchangedOwnership();
+    }
+    write.hasWaitedForClock = false;
+    write.addedKeyCount = 0;
     proposal.isRequired = true;
     proposal.addApplyAction(() -> {
       write.isOnWorker = true;

@@ -66,6 +66,8 @@ public final class Request {
   /** Differs from {@link #slot} in a transaction that also has a command without a key. */
   private int keySlot;
 
+  private boolean countsKeysBesideOneSlot;
+
   private @Nullable RequestSequence sequence;
   private @Nullable PipelineRedirections redirections;
   private long number;
@@ -141,6 +143,11 @@ public final class Request {
     Request transaction =
         new Request(RequestBody.createTransaction(bodies, watchSet), slot, sizeBytes);
     queued.forEach(each -> transaction.keySlot = Math.max(transaction.keySlot, each.slot));
+    transaction.countsKeysBesideOneSlot =
+        slot == NO_SLOT
+            && transaction.keySlot != NO_SLOT
+            && queued.stream()
+                .allMatch(each -> each.slot == transaction.keySlot || each.body.isKeyCount());
     return transaction;
   }
 
@@ -306,12 +313,28 @@ public final class Request {
   /** Returns the slots whose records the request may read or change. */
   BitSet listSlots() {
     BitSet slots = body.watchSet() == null ? new BitSet() : body.watchSet().listSlots();
-    if (slot == NO_SLOT) {
+    if (slot == NO_SLOT && !countsKeysBesideOneSlot) {
       slots.set(0, HashSlots.SLOT_COUNT);
     } else {
-      slots.set(slot);
+      slots.set(keySlot);
     }
     return slots;
+  }
+
+  /**
+   * Returns whether this is a transaction on one slot that also has {@code DBSIZE}. No other
+   * command depends on that reply, so {@link #addToKeyCounts} can correct it for changes to other
+   * slots.
+   */
+  boolean countsKeysBesideOneSlot() {
+    return countsKeysBesideOneSlot;
+  }
+
+  /** Adds {@code keyCount} to each reply to {@code DBSIZE} of the last {@link #execute}. */
+  void addToKeyCounts(long keyCount) {
+    if (countsKeysBesideOneSlot && keyCount != 0 && reply != null) {
+      reply = body.addToKeyCounts(reply, keyCount);
+    }
   }
 
   /** Returns whether this is an {@code EXEC} whose {@code WATCH} this process has executed. */

@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
@@ -30,6 +31,8 @@ record RequestBody(
       new RequestBody(
           Command.createInternal(_ -> Reply.NULL), NO_ARGUMENTS, List.of(), List.of(), null);
 
+  private static final Command DBSIZE =
+      requireNonNull(CommandTable.find("DBSIZE".getBytes(US_ASCII)));
   private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
   private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
 
@@ -54,6 +57,27 @@ record RequestBody(
     } catch (CommandException failure) {
       return failure.toReply();
     }
+  }
+
+  boolean isKeyCount() {
+    return command.equals(DBSIZE);
+  }
+
+  /**
+   * Returns this transaction's {@code reply} with {@code keyCount} added to each {@code DBSIZE}.
+   */
+  Reply addToKeyCounts(Reply reply, long keyCount) {
+    if (!(reply instanceof Reply.Array array)) {
+      return reply;
+    }
+    List<Reply> elements = new ArrayList<>(array.elements());
+    for (int index = 0; index < elements.size(); index++) {
+      if (queuedBodies.get(index).isKeyCount()
+          && elements.get(index) instanceof Reply.Int(long value)) {
+        elements.set(index, Reply.integer(value + keyCount));
+      }
+    }
+    return Reply.array(elements);
   }
 
   /** Returns the first key, or null if the command has no key of its own. */

@@ -1,7 +1,9 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.store.CacheMissException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a queue its turn: executes its requests into the open entry, until it has had its share or
@@ -51,6 +53,21 @@ final class TurnRunner {
 
   /** With {@code ignoresLocks}, a request on a locked slot runs, and causes a conflict. */
   void runTurn(WriteQueue queue, Proposal proposal, long nowNanos, boolean ignoresLocks) {
+    runRequests(queue, proposal, nowNanos, ignoresLocks, TURN_WORK_BYTES);
+  }
+
+  /** See {@link LongWriteRunner#takeDueWrite}. */
+  @Nullable LongWrite takeDueWrite(AgreedTime time) {
+    return longWrites.takeDueWrite(time);
+  }
+
+  /** Runs only the first request of {@code queue}, which is not ready. */
+  void runFirstRequest(WriteQueue queue, Proposal proposal, long nowNanos) {
+    runRequests(queue, proposal, nowNanos, false, 0);
+  }
+
+  private void runRequests(
+      WriteQueue queue, Proposal proposal, long nowNanos, boolean ignoresLocks, long maxWorkBytes) {
     long startBytes = meter.getWorkBytes();
     rows.setFetchedRows(fetcher.findRows(queue));
     Step step;
@@ -67,7 +84,7 @@ final class TurnRunner {
     } while (step == Step.EXECUTED
         && !queue.isEmpty()
         && window.canIssueVersions()
-        && meter.getWorkBytes() - startBytes < TURN_WORK_BYTES);
+        && meter.getWorkBytes() - startBytes < maxWorkBytes);
     rows.setFetchedRows(null);
 
     long workBytes = meter.getWorkBytes() - startBytes;
@@ -85,9 +102,9 @@ final class TurnRunner {
     longWrites.cancelLockWait(queue);
   }
 
-  /** Returns whether the first request of {@code queue} is being staged, or is in a fork. */
+  /** Returns whether the first request of {@code queue} is being staged, or has run in a fork. */
   boolean hasStarted(WriteQueue queue) {
-    return stager.isOwner(queue) || longWrites.isAdmitted(queue);
+    return stager.isOwner(queue) || longWrites.isAdmitted(queue) || queue.hasWaitedForPermit;
   }
 
   /**

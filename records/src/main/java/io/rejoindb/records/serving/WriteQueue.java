@@ -42,6 +42,9 @@ final class WriteQueue {
   /** Whether the first request has missed a row that is too large for a fetch. */
   boolean needsFork;
 
+  /** Whether the first request has given its fork up to wait for a permit of unlimited work. */
+  boolean hasWaitedForPermit;
+
   /** The rest of the first batch. It is empty only if there is no later one. */
   private final ArrayDeque<Request> firstBatch = new ArrayDeque<>(2);
 
@@ -127,6 +130,7 @@ final class WriteQueue {
   private void advanceToNextRequest() {
     missCount = 0;
     needsFork = false;
+    hasWaitedForPermit = false;
     if (isEmpty() && !laterBatches.isEmpty()) {
       Batch next = laterBatches.remove();
       addBatch(next.requests, next.arrivalNanos);

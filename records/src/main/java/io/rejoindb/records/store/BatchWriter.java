@@ -20,11 +20,15 @@ final class BatchWriter implements AutoCloseable {
   static final long DELAYED_BYTES_PER_SECOND = 32 << 20;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
+  private static final long NOT_STOPPED = Long.MAX_VALUE;
 
   private final RocksDB database;
   private final WriteOptions blockingOptions = new WriteOptions().setDisableWAL(true);
   private final WriteOptions immediateOptions =
       new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
+
+  /** The count of background errors when the present write stop was first seen. */
+  private long errorCountAtStop = NOT_STOPPED;
 
   BatchWriter(RocksDB database) {
     this.database = database;
@@ -35,9 +39,27 @@ final class BatchWriter implements AutoCloseable {
       if (database.getLongProperty("rocksdb.is-write-stopped") == 0) {
         // Writes are only slowed, and the failed attempt has already replaced a full memtable.
         database.write(blockingOptions, batch);
-        return;
+        break;
       }
+      checkCompactionErrors();
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+    errorCountAtStop = NOT_STOPPED;
+  }
+
+  /**
+   * Throws once background work has failed during this write stop. RocksDB repeats a compaction
+   * that does not fit, and reports only other failures to the writer.
+   */
+  private void checkCompactionErrors() throws RocksDBException {
+    long errorCount = database.getLongProperty("rocksdb.background-errors");
+    errorCountAtStop = Math.min(errorCountAtStop, errorCount);
+    if (errorCount > errorCountAtStop) {
+      throw new RocksDBException(
+          new Status(
+              Status.Code.IOError,
+              Status.SubCode.NoSpace,
+              "writes wait for a compaction that does not fit"));
     }
   }
 

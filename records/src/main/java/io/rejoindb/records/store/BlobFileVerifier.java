@@ -28,8 +28,8 @@ import java.util.zip.CRC32C;
 final class BlobFileVerifier {
   private static final int MAGIC_NUMBER = 2395959;
   private static final int FORMAT_VERSION = 1;
-  private static final int HEADER_BYTES = 30;
-  private static final int RECORD_HEADER_BYTES = 32;
+  static final int HEADER_BYTES = 30;
+  static final int RECORD_HEADER_BYTES = 32;
   private static final int FOOTER_BYTES = 32;
   private static final int BUFFER_BYTES = 256 << 10;
 
@@ -125,12 +125,12 @@ final class BlobFileVerifier {
   }
 
   /** Returns whether the field at {@code index} is the checksum of the bytes before it. */
-  private static boolean hasChecksumAt(ByteBuffer fields, int index) {
+  static boolean hasChecksumAt(ByteBuffer fields, int index) {
     return maskChecksum(Checksums.compute(fields.slice(0, index))) == fields.getInt(index);
   }
 
   /** Converts a CRC-32C to the form that RocksDB stores. */
-  private static int maskChecksum(int checksum) {
+  static int maskChecksum(int checksum) {
     return Integer.rotateRight(checksum, 15) + 0xa282ead8;
   }
 

@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.QuotaExceededException;
 import java.io.IOException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -16,7 +17,7 @@ final class RocksFailures {
   static IOException translate(RocksDBException failure) {
     String message = "record store: " + failure.getMessage();
     IOException result;
-    if (isIoError(failure, Status.SubCode.NoSpace)) {
+    if (isIoError(failure, Status.SubCode.NoSpace) || isQuotaError(failure)) {
       result = new DiskFullException("the record store");
     } else if (hasCode(failure, Status.Code.Corruption) || isIoError(failure, PATH_NOT_FOUND)) {
       result = new CorruptDataException(message);
@@ -25,6 +26,18 @@ final class RocksFailures {
     }
     result.addSuppressed(failure);
     return result;
+  }
+
+  /** For the failure of a write. RocksDB resumes by itself after ENOSPC, but never after EDQUOT. */
+  static IOException translateWriteFailure(RocksDBException failure) {
+    return isQuotaError(failure) ? new QuotaExceededException(failure) : translate(failure);
+  }
+
+  /** RocksDB has no code for EDQUOT. Its message ends with the errno's text, after the path. */
+  private static boolean isQuotaError(RocksDBException failure) {
+    return isIoError(failure, Status.SubCode.None)
+        && String.valueOf(failure.getStatus().getState())
+            .endsWith(": " + QuotaExceededException.getErrnoText());
   }
 
   static StoreException translateUnchecked(RocksDBException failure) {

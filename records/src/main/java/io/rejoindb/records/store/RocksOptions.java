@@ -144,7 +144,7 @@ final class RocksOptions implements AutoCloseable {
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
         // Compaction does not rewrite large values.
         .setEnableBlobFiles(true)
-        .setMinBlobSize(16 << 10)
+        .setMinBlobSize(RocksStateStore.MIN_BLOB_BYTES)
         .setBlobFileSize(64 << 20)
         .setEnableBlobGarbageCollection(true)
         // BlobCollectionTuner raises it once there is garbage.

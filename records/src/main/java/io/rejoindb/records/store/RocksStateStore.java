@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -44,6 +45,11 @@ public final class RocksStateStore implements StateStore, RowStore {
    * RocksDB limits a memtable's range deletions only between writes, and each entry may add some.
    */
   private static final int MAX_BATCH_ENTRY_COUNT = 64;
+
+  /** A value of at least this length is stored in a blob file. */
+  public static final int MIN_BLOB_BYTES = 16 << 10;
+
+  private static final int BLOB_SAMPLE_COUNT = 512;
 
   private final Function<String, Path> pathResolver;
   private final RocksDB database;
@@ -85,6 +91,10 @@ public final class RocksStateStore implements StateStore, RowStore {
     tuner = new WriteRateTuner(database, options.getPacer(), options.getMemory());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
     compactor = new StoreCompactor(database, this, tuner.getBlobCollection(), digests, listener);
+  }
+
+  StoreCompactor getCompactor() {
+    return compactor;
   }
 
   /** From here on, only {@link #close} may close the database. */
@@ -132,8 +142,9 @@ public final class RocksStateStore implements StateStore, RowStore {
       compactor.recordWrite(encoded.length);
       source.writeBatch(writer, encoded, BATCH_HEADER_SIZE);
       publishSequence(database.getLatestSequenceNumber());
+      compactor.recordRangeDeletions(new ChangeReader(encoded, BATCH_HEADER_SIZE));
     } catch (RocksDBException failure) {
-      throw RocksFailures.translate(failure);
+      throw RocksFailures.translateWriteFailure(failure);
     }
     if (endsWithMarker) {
       digests.addMarker(nextRow.state().position().index());
@@ -327,6 +338,18 @@ public final class RocksStateStore implements StateStore, RowStore {
               List.of(new Range(start, end)),
               SizeApproximationFlag.INCLUDE_FILES,
               SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  /**
+   * Returns about how many bytes the rows that {@code filter} accepts have in blob files. It reads
+   * a sample of those files. The caller holds a lease.
+   */
+  public long estimateBlobBytes(Predicate<RowKey> filter) {
+    try {
+      return new BlobSampler(database).estimateLiveBytes(BLOB_SAMPLE_COUNT, filter);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translateUnchecked(failure);
     }
   }
 

@@ -77,8 +77,8 @@ public final class RocksStoreFactory implements StateStore.Factory {
       if (!RocksFailures.isUnclassified(failure)) {
         throw failure;
       }
-      // RocksDB has no code for EDQUOT, nor for ENOSPC in its OPTIONS file. If there is space now,
-      // it may have been freed since the failure.
+      // RocksDB has no code for a lack of space in its OPTIONS file. If there is space now, it may
+      // have been freed since the failure.
       probeFreeSpace(disk, Disk.join(directory, "space-probe"));
       return open(new RocksOptions(memory), localDisk::resolve, directory);
     }

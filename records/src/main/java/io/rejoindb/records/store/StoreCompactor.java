@@ -13,15 +13,16 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * Compacts the whole store in two cases that RocksDB leaves alone: most keys have been deleted and
- * few writes follow, or flushes have left many small blob files. Otherwise it runs the {@link
- * TombstoneCompactor}.
+ * Compacts the whole store in three cases that RocksDB leaves alone: most keys have been deleted
+ * and few writes follow, much of its size is garbage, or flushes have left many small blob files.
+ * Otherwise it runs the {@link TombstoneCompactor}.
  */
 final class StoreCompactor {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final long MIN_RECLAIMED_BYTES = 1 << 20;
   private static final long UNKNOWN = -1;
   private static final int KEY_COUNT_DROP_FACTOR = 4;
+  private static final int MAX_GARBAGE_PERCENT = 40;
   private static final int TOLERATED_BLOB_FILE_COUNT = 32;
 
   /** A store tolerates a further blob file for this size, which bounds the rewriting per flush. */
@@ -34,6 +35,7 @@ final class StoreCompactor {
   private final RocksStateStore store;
   private final TombstoneCompactor tombstones;
   private final BlobCollectionTuner blobCollection;
+  private final GarbageEstimator garbage;
   private final Thread thread =
       Thread.ofPlatform().name("store-compactor").daemon().unstarted(this::run);
   private final DigestRegistry digests;
@@ -57,7 +59,7 @@ final class StoreCompactor {
 
   private long baselineKeyCount = UNKNOWN;
 
-  /** The sequence number at which most keys were first seen deleted, or 0 while they are not. */
+  /** The sequence number at which the present deletions or garbage were first seen, or 0. */
   private long deletionSequence;
 
   StoreCompactor(
@@ -71,6 +73,7 @@ final class StoreCompactor {
     tombstones =
         new TombstoneCompactor(database, TombstoneCompactor.MAX_BUDGET_BYTES, System::nanoTime);
     this.blobCollection = blobCollection;
+    garbage = new GarbageEstimator(database, store::estimateRangeBytes);
     this.digests = digests;
     this.listener = listener;
   }
@@ -86,6 +89,10 @@ final class StoreCompactor {
       bytesSinceSample = 0;
       peakKeyCount.accumulateAndGet(readKeyCount(), Math::max);
     }
+  }
+
+  void recordRangeDeletions(ChangeReader changes) {
+    garbage.recordRangeDeletions(changes);
   }
 
   /** Makes the thread release its lease soon. The store is closing. */
@@ -138,23 +145,33 @@ final class StoreCompactor {
       boolean isFragmented =
           database.getLongProperty("rocksdb.num-blob-files")
               > TOLERATED_BLOB_FILE_COUNT + sizeBytes / STORE_BYTES_PER_BLOB_FILE;
+      long maxGarbageBytes = Math.max(MIN_RECLAIMED_BYTES, sizeBytes * MAX_GARBAGE_PERCENT / 100);
+      long garbageBytes = garbage.estimateGarbageBytes(maxGarbageBytes);
+      boolean hasGarbage = garbageBytes >= maxGarbageBytes;
       long liveBytes =
           isMostlyDeleted
               ? Math.max(baselineSizeBytes, sizeBytes / (peakCount + 1) * keyCount)
-              : sizeBytes;
-      if (!isMostlyDeleted) {
+              : sizeBytes - garbageBytes;
+      if (!isMostlyDeleted && !hasGarbage) {
         deletionSequence = 0;
       } else if (deletionSequence == 0) {
         deletionSequence = database.getLatestSequenceNumber();
       }
-      if ((isMostlyDeleted || isFragmented)
-          && !tombstones.hasSnapshotBefore(deletionSequence)
+      boolean canCompact = !tombstones.hasSnapshotBefore(deletionSequence);
+      if ((isMostlyDeleted || isFragmented || hasGarbage)
+          && canCompact
           && 2 * liveBytes < getAvailableBytes()) {
-        compactAllRows();
-        deletionSequence = 0;
+        compactAllRows(true);
         peakKeyCount.compareAndSet(peakCount, keyCount);
         baselineSizeBytes = store.getSizeBytes();
         baselineKeyCount = Math.max(peakKeyCount.get(), readKeyCount());
+      } else if (hasGarbage
+          && canCompact
+          && garbageBytes - garbage.getCountedGarbageBytes() > maxGarbageBytes / 2
+          && 2 * database.getLongProperty("rocksdb.live-sst-files-size") < getAvailableBytes()) {
+        // The live values do not fit twice. This frees the blob files that have none, and lets
+        // RocksDB collect the others a few at a time.
+        compactAllRows(false);
       } else {
         tombstones.compactFiles();
       }
@@ -168,10 +185,12 @@ final class StoreCompactor {
     }
   }
 
-  private void compactAllRows() throws RocksDBException {
-    blobCollection.setCollectingAll(true);
+  private void compactAllRows(boolean rewritesBlobs) throws RocksDBException {
+    blobCollection.setCollectingAll(rewritesBlobs);
     try {
       database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+      deletionSequence = 0;
+      garbage.forgetMeasuredRanges();
     } finally {
       blobCollection.setCollectingAll(false);
     }

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDBException;
 
@@ -28,14 +27,7 @@ class BlobGarbageTest extends RocksStoreFixture {
   void writeValues() throws Exception {
     database.setOptions(
         MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
-    StoreListener listener = RocksStoreFactory.OFFLINE_LISTENER;
-    compactor =
-        new StoreCompactor(
-            database,
-            store,
-            new BlobCollectionTuner(database),
-            new DigestRegistry(database, store, listener),
-            listener);
+    compactor = store.getCompactor();
     putValues(VALUE_COUNT, SMALL_BYTES);
     putValues(0, LARGE_BYTES);
     database.compactRange();
@@ -43,15 +35,7 @@ class BlobGarbageTest extends RocksStoreFixture {
     initialBytes = store.getFileBytes();
   }
 
-  @AfterEach
-  void closeCompactor() {
-    compactor.close();
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "The compactor counts deleted rows, and not their bytes",
-      withExceptions = AssertionError.class)
   void deletionOfTheLargeValuesFreesTheirSpace() throws Exception {
     commitChanges(
         VALUE_COUNT,
@@ -67,9 +51,6 @@ class BlobGarbageTest extends RocksStoreFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Obsolete references in the last level keep their blob files",
-      withExceptions = AssertionError.class)
   void overwritesOfTheLargeValuesKeepTheStoreBelowTwiceItsData() throws Exception {
     for (int pass = 0; pass < 3; pass++) {
       putValues(0, LARGE_BYTES);
@@ -77,6 +58,40 @@ class BlobGarbageTest extends RocksStoreFixture {
     }
 
     assertThat(store.getFileBytes()).isLessThan(2 * initialBytes);
+  }
+
+  @Test
+  void replacementBySmallValuesFreesTheirSpace() throws Exception {
+    putValues(0, 1);
+
+    pollCompactor();
+
+    assertThat(store.getFileBytes()).isLessThan(initialBytes / 2);
+  }
+
+  @Test
+  void deletionOfARangeOfSmallValuesFreesTheirSpace() throws Exception {
+    int endId = 12 * VALUE_COUNT;
+    for (int firstId = 2 * VALUE_COUNT; firstId < endId; firstId += VALUE_COUNT) {
+      putValues(firstId, 10_000);
+    }
+    pollCompactor();
+    RowRange range = new RowRange(createKey(2 * VALUE_COUNT), createKey(endId));
+    commitChanges(2 * VALUE_COUNT, overlay -> overlay.deleteUnreachableRows(range));
+
+    pollCompactor();
+
+    assertThat(store.getFileBytes()).isLessThan(2 * initialBytes);
+  }
+
+  @Test
+  void storeWithLittleGarbageIsNotRewritten() throws Exception {
+    commitChanges(2 * VALUE_COUNT, overlay -> overlay.deleteRow(createKey(0)));
+    List<String> names = LiveFiles.listNames(database);
+
+    pollCompactor();
+
+    assertThat(LiveFiles.listNames(database)).isEqualTo(names);
   }
 
   private void pollCompactor() {

@@ -17,26 +17,28 @@ import java.io.IOException;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The estimated size of a slot whose values are in blob files, beside a slot of small values. */
 class BlobSlotSizesTest extends RocksStoreFixture {
   private final Random random = new Random(1);
 
   @Test
-  @ExpectedToFail(
-      value = "Unsampled keys are distributed by table bytes, which omit blob files",
-      withExceptions = AssertionError.class)
   void estimateIsWithinAFactorOfTwo() throws Exception {
     putValues("a", 2000, 1000);
     putValues("b", 1000, 20_000);
     flushMemtable();
 
     SlotSizes sizes =
-        SlotSizes.measureSlots(store.getLatestRows(), SlotSet.ALL, store::estimateRangeBytes);
+        SlotSizes.measureSlots(
+            store.getLatestRows(),
+            SlotSet.ALL,
+            store::estimateRangeBytes,
+            store.estimateBlobBytes(_ -> true));
 
     assertThat(sizes.getSizeBytes(HashSlots.computeSlot(new byte[] {'b'})))
         .isBetween(10_000_000L, 40_000_000L);
+    assertThat(sizes.getSizeBytes(HashSlots.computeSlot(new byte[] {'a'})))
+        .isBetween(1_000_000L, 4_000_000L);
   }
 
   private void putValues(String tag, int keyCount, int valueBytes) throws IOException {

@@ -6,6 +6,7 @@ import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.volume.StorageListener;
 import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.QuotaExceededException;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
     switch (failure) {
       case CorruptDataException _ ->
           node.getSignals().raise(new Signal.Rebuild(LifecycleEvent.VOLUME_CORRUPT, detail));
+      case QuotaExceededException _ ->
+          node.getSignals().raise(new Signal.Reopen(String.valueOf(failure.getMessage())));
       case ConfigException invalid ->
           node.getSignals()
               .raiseExit(ExitCode.INVALID_CONFIGURATION, String.valueOf(invalid.getMessage()));

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Supervisor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+  /** At a quota an open may succeed and the next flush fail, and each open starts a generation. */
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
+
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -141,7 +145,12 @@ final class Supervisor {
       if (!listeners.bindRequiredPorts()) {
         return RETRY_INTERVAL;
       }
-      if (!(runOnVolume(disk) instanceof Signal.Refuse refuse)) {
+      Signal signal = runOnVolume(disk);
+      if (signal instanceof Signal.Reopen reopen) {
+        node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, reopen.detail());
+        return REOPEN_DELAY;
+      }
+      if (!(signal instanceof Signal.Refuse refuse)) {
         return Duration.ZERO;
       }
       refusalReason = refuse.detail();

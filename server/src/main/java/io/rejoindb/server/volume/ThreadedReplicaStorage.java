@@ -324,7 +324,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private void runMaintenance() throws IOException {
     hasRecentMaintenance = true;
     long phase = installPhase.get();
-    LogPosition base = volume.runMaintenance();
+    LogPosition base = applyWaitingForSpace ? volume.deleteFlushedLog() : volume.runMaintenance();
     if (volume.isMaintenanceDue()) {
       // The disk is full. Without a pause, every append would start another attempt.
       LockSupport.parkNanos(StorageSupervisor.DISK_FULL_RETRY_INTERVAL.toNanos() / 10);

@@ -3,18 +3,19 @@ package io.rejoindb.server.volume;
 import static io.rejoindb.server.volume.StorageHarness.createEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.port.FetchResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log, the store and an image compete for the last free space. */
 class SpaceShortageTest {
@@ -72,20 +73,25 @@ class SpaceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RocksDB has no status code for EDQUOT, and does not resume after it",
-      withExceptions = AssertionError.class)
-  void storeAtADiskQuotaWaitsForSpace() throws Exception {
-    replica.disk.full = true;
-    replica.disk.beforeApply =
-        () -> {
-          throw new IOException("record store: While appending to file: Disk quota exceeded");
-        };
+  void flushedLogIsDeletedForAStoreThatWaitsForSpace() throws Exception {
+    try (StorageHarness retaining = new StorageHarness(directory, "retaining", 1L << 30)) {
+      for (int index = 1; index <= 50; index++) {
+        List<LogEntry> entries = createEntries(1, index, index);
+        retaining.awaitDone(done -> retaining.storage.appendEntries(entries, done));
+      }
+      retaining.awaitDone(done -> retaining.storage.applyEntries(createEntries(1, 1, 49), done));
+      retaining.volume.exportImage(false).close(); // Flushes the store.
 
-    storage.applyEntries(committed, () -> {});
-    replica.runUntil(() -> !replica.notifications.isEmpty());
+      retaining.disk.rejectsApplies = true;
+      retaining.storage.applyEntries(createEntries(1, 50, 50), () -> {});
 
-    assertThat(replica.notifications).containsExactly(true);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() ->
+              assertThat(retaining.disk.list("data-1/log"))
+                  .filteredOn(name -> name.endsWith(".log"))
+                  .hasSize(1));
+    }
   }
 
   @Test

@@ -72,6 +72,10 @@ final class StorageHarness implements StorageListener, Closeable {
       new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
 
   StorageHarness(Path parent, String name) throws IOException {
+    this(parent, name, 0);
+  }
+
+  StorageHarness(Path parent, String name, long retainedBytes) throws IOException {
     peer = new Peer(new MemberName(name), new ProcessId(UUID.randomUUID()));
     localDisk = LocalDisk.lock(Files.createDirectories(parent.resolve(name)));
     disk = new FaultyDisk(localDisk);
@@ -81,7 +85,7 @@ final class StorageHarness implements StorageListener, Closeable {
             disk,
             owner,
             disk.adaptStores(RocksStoreFactory.createOffline()),
-            OPTIONS,
+            OPTIONS.withRetentionOfAtLeast(retainedBytes),
             new Random());
     volume.saveState(volume.getState().withHistory(HISTORY));
     storage =

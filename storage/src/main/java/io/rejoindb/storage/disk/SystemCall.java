@@ -50,7 +50,7 @@ enum SystemCall {
   private static final int EACCES = 13;
   private static final int EEXIST = 17;
   private static final int ENOSPC = 28;
-  private static final int EDQUOT = 122;
+  static final int EDQUOT = 122;
 
   static final int O_RDONLY = 0;
   static final int O_RDWR = 2;
@@ -91,8 +91,14 @@ enum SystemCall {
   }
 
   private static String describeErrno(long errno) {
-    MemorySegment text = MemorySegment.ofAddress(STRERROR.call(errno, 0));
-    return text.reinterpret(Integer.MAX_VALUE).getString(0) + " (errno " + errno + ")";
+    return getErrnoText(errno) + " (errno " + errno + ")";
+  }
+
+  /** Returns the message of {@code errno} in the locale's language. */
+  static String getErrnoText(long errno) {
+    return MemorySegment.ofAddress(STRERROR.call(errno, 0))
+        .reinterpret(Integer.MAX_VALUE)
+        .getString(0);
   }
 
   long call(long first, long second) {
