@@ -10,7 +10,8 @@
 address, and that of `drain` the one on the drained machine. While a leader answers, the seat's address counts only if its process answers or the leader hears from it; otherwise a hook would get the address of a dead process.
 
 A test of this fix broke it with a leader whose replacement had refused its volume, and so hid the leader. Without a visible leader the seat's address now always counts, and a refused process hides no other.
+A replacement on an empty volume still hid a serving leader, so that `status` called its group unavailable. No process hides one now.
 
 **Cost.** None.
 
-**Test.** `GroupAnalysisTest.listsTheAddressOfTheVoterBeforeThatOfItsWaitingReplacement` and `listsTheAddressOfALeaderThatItsReplacementHides`.
+**Test.** `GroupAnalysisTest.listsTheAddressOfTheVoterBeforeThatOfItsWaitingReplacement`, `groupIsAvailableWhileItsLeaderServesBesideAnEmptyReplacement` and `listsTheAddressOfALeaderThatItsReplacementHides`.

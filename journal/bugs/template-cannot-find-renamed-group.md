@@ -6,6 +6,6 @@
 
 **Cause.** A template resolves names, but cannot list them. `StatusCollector` learns the new names only from a membership that a known name reports.
 
-**Open.** No fix has been tried. List the new names in an address file, as the runbook says.
+**Partly fixed.** `status` of the whole cluster and `force-recover` [ask the other groups](force-recover-misses-successor.md) for the names. For a single group and for other commands, list the new names in an address file, as the runbook says.
 
 **Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone`, expected to fail.

@@ -207,11 +207,13 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
   /**
    * Adds what was found at a name's other address. It replaces a failure. A process at the
    * configured address is the scheduler's latest, so it remains the name's observation, and its
-   * core remains the only one that counts unless it has refused its volume.
+   * core remains the only one that counts unless it has refused its volume, or the other one
+   * serves.
    */
   public GroupView withObservation(Observation additional) {
     Observation configured = getObservation(additional.name());
-    if (additional.status() == null || showsOwnVolume(configured)) {
+    boolean isServing = additional.findCore(group).filter(ReplicaStatus::serving).isPresent();
+    if (additional.status() == null || (showsOwnVolume(configured) && !isServing)) {
       return this;
     }
     List<Observation> combined = new ArrayList<>(observations);

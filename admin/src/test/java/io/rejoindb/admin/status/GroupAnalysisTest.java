@@ -110,6 +110,24 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void groupIsAvailableWhileItsLeaderServesBesideAnEmptyReplacement() {
+    FakeProcess member = cluster.getProcess("orders-0-0");
+    Observation leader = cluster.observe(member.name, member.address);
+    cluster.setLeader(GROUP, null);
+    member.wipe();
+    member.address = new Address("127.0.0.9", 7000);
+    cluster.readAddresses().put(member.name, member.address);
+
+    GroupStatus status =
+        GroupAnalysis.analyze(cluster.client.observeGroup(GROUP).withObservation(leader));
+
+    assertThat(status.available()).isTrue();
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.findMember(member.name).orElseThrow().listAddresses())
+        .containsExactly(leader.address(), member.address);
+  }
+
+  @Test
   void listsTheAddressOfALeaderThatItsReplacementHides() {
     FakeProcess member = cluster.getProcess("orders-0-0");
     Address leaderAddress = member.address;
