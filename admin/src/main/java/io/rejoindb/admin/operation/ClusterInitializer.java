@@ -1,5 +1,7 @@
 package io.rejoindb.admin.operation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
@@ -19,20 +21,24 @@ import io.rejoindb.consensus.bootstrap.GroupBootstrap.PlanRecord;
 import io.rejoindb.consensus.bootstrap.GroupBootstrap.Step;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +49,9 @@ public final class ClusterInitializer {
   private final AdminClient client;
   private final ClusterLayout layout;
   private final BootstrapFile file;
-  private final RandomGenerator random = new SecureRandom();
+
+  /** The groups whose plans this run has made. A concurrent {@code init} may activate them. */
+  private final Set<GroupId> plannedGroups = new HashSet<>();
 
   private ClusterInitializer(AdminClient client, BootstrapFile file) {
     this.client = client;
@@ -147,8 +155,34 @@ public final class ClusterInitializer {
             responder.name() + " is active under a history that the bootstrap file does not list");
       }
     }
+    if (planRecord != null && !planRecord.activated() && plannedGroups.contains(view.group())) {
+      History planned = History.createInitial(planRecord.plan().historyId());
+      if (reports.values().stream().anyMatch(report -> planned.equals(report.history()))) {
+        return new Step.Persist(new PlanRecord(planRecord.plan(), true));
+      }
+    }
     return GroupBootstrap.decideStep(
-        planRecord, members, layout.getWitnesses(view.group()), reports, random);
+        planRecord,
+        members,
+        layout.getWitnesses(view.group()),
+        reports,
+        createIdGenerator(reports));
+  }
+
+  /**
+   * Derives the history id from the members' generations, which are random. Concurrent runs with
+   * copies of the bootstrap file then install the same plan, and not each a part of its own.
+   */
+  private static RandomGenerator createIdGenerator(Map<MemberName, Report> reports) {
+    String generations =
+        reports.values().stream()
+            .map(report -> report.generation().value())
+            .sorted()
+            .toList()
+            .toString();
+    UUID id = UUID.nameUUIDFromBytes(generations.getBytes(UTF_8));
+    return LongStream.of(id.getMostSignificantBits(), id.getLeastSignificantBits()).iterator()
+        ::nextLong;
   }
 
   /** Writes the records of all groups with one fsync, and returns whether there were any. */
@@ -157,6 +191,7 @@ public final class ClusterInitializer {
     steps.forEach((group, step) -> {
       if (step instanceof Step.Persist persist) {
         planRecords.put(group, persist.planRecord());
+        plannedGroups.add(group);
       }
     });
     if (!planRecords.isEmpty()) {

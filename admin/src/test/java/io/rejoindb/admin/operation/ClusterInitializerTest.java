@@ -16,12 +16,15 @@ import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,6 +168,35 @@ class ClusterInitializerTest {
         };
     assertThatThrownBy(this::initialize).hasMessage("scripted interruption");
     cluster.acceptsAction = _ -> true;
+  }
+
+  @Test
+  void aRunWithACopyOfTheFileDoesNotReplaceAnActivatedPlan() throws IOException {
+    String unusedText = TextFiles.readText(bootstrapFile);
+    cluster.acceptsAction = sent -> sent.action() instanceof AdminAction.InstallPlan;
+    Set<HistoryId> planIds = new HashSet<>();
+
+    for (int run = 0; run < 2; run++) {
+      Files.writeString(bootstrapFile, unusedText);
+      assertThatThrownBy(() -> initialize(SHORT_TIMEOUT)).hasMessageContaining("timed out");
+      planIds.add(cluster.getProcess("orders-0-0").planId);
+    }
+
+    assertThat(planIds).hasSize(1).doesNotContainNull();
+  }
+
+  @Test
+  void continuesIfAConcurrentRunActivatesItsPlanFirst() {
+    cluster.acceptsAction =
+        sent -> {
+          if (sent.action() instanceof AdminAction.InstallPlan plan
+              && sent.target().value().equals("orders-0-0")) {
+            cluster.getProcess("orders-0-0").history = History.createInitial(plan.historyId());
+          }
+          return true;
+        };
+
+    assertThat(initialize().isAvailable()).isTrue();
   }
 
   private void wipeGroup(GroupId group) {
