@@ -11,6 +11,7 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
 import java.util.List;
 import java.util.Set;
@@ -30,8 +31,8 @@ public final class MemberReplacer {
       throw new AdminException(
           "the new name must be another name of group " + group + ", but is " + newName);
     }
-    while (true) {
-      GroupView view = client.observeGroup(group, List.of(newName));
+    for (boolean hadOldSeat = false; ; ) {
+      GroupView view = client.observeGroup(group, List.of(oldName, newName));
       GroupStatus status = GroupAnalysis.analyze(view);
       boolean hasOldSeat = status.findMember(oldName).isPresent();
       boolean hasNewSeat = status.findMember(newName).isPresent();
@@ -41,7 +42,12 @@ public final class MemberReplacer {
         throw new AdminException(
             hasNewSeat ? newName + " is a member already" : oldName + " is not a member");
       } else if (hasOldSeat) {
+        hadOldSeat = true;
         poller.waitFor(requestReplacement(view, oldName, newName, poller));
+      } else if (!hadOldSeat && !mayHaveReplaced(view, oldName, newName)) {
+        throw new AdminException(
+            "%s is not a member, and %s is a member already, but nothing shows that it has replaced %1$s"
+                .formatted(oldName, newName));
       } else if (status.isProvenVoter(newName)) {
         return;
       } else {
@@ -49,6 +55,24 @@ public final class MemberReplacer {
             newName + " to become a voter. " + status.findMember(newName).orElseThrow().reason());
       }
     }
+  }
+
+  /**
+   * Returns whether an earlier run may have given the seat of {@code oldName} to {@code newName}. A
+   * membership keeps the order of its seats, but not their former names.
+   */
+  private static boolean mayHaveReplaced(GroupView view, MemberName oldName, MemberName newName) {
+    List<MemberName> initialNames = view.layout().getMembers(view.group());
+    int seatIndex =
+        view.getSeats().stream()
+            .filter(seat -> !seat.isWitness())
+            .map(Seat::name)
+            .toList()
+            .indexOf(newName);
+    return initialNames.contains(oldName)
+        ? initialNames.indexOf(oldName) == seatIndex
+        : initialNames.indexOf(newName) != seatIndex
+            && view.getObservation(oldName).address() != null;
   }
 
   /** Takes the next step if it is safe, and returns what remains to be waited for. */

@@ -1,9 +1,11 @@
 package io.rejoindb.admin.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.Poller;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -33,6 +35,26 @@ class MemberReplacerTest {
         .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
 
     assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(NEW_NAME)).isTrue();
+  }
+
+  @Test
+  void aRepeatedCommandSucceedsOnlyWithTheReplacedName() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.startUnlistedProcess(NEW_NAME);
+    MemberReplacer replacer = new MemberReplacer(cluster.client);
+    Poller poller = FakeCluster.createPoller(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> replacer.replaceMember(NEW_NAME, OLD_NAME, poller))
+        .as("with swapped names")
+        .hasMessageContaining("orders-0-5 is not a member");
+    replacer.replaceMember(OLD_NAME, NEW_NAME, poller);
+    replacer.replaceMember(OLD_NAME, NEW_NAME, poller);
+
+    assertThatThrownBy(
+            () -> replacer.replaceMember(new MemberName("orders-0-22"), NEW_NAME, poller))
+        .hasMessageContaining("orders-0-22 is not a member");
+    assertThatThrownBy(() -> replacer.replaceMember(OLD_NAME, new MemberName("orders-0-1"), poller))
+        .hasMessageContaining("orders-0-2 is not a member");
   }
 
   @Test
