@@ -181,7 +181,8 @@ public final class FakeCluster implements ProcessGateway {
   /** Makes {@code dataMember} report 10 s of writes with one latency. */
   public void reportWrites(String dataMember, long writesPerSecond, long latencyMillis) {
     getProcess(dataMember).traffic =
-        new RecentTraffic(10_000, Map.of(), Map.of(1_000 * latencyMillis, 10 * writesPerSecond), 0);
+        new RecentTraffic(
+            10_000, Map.of(), Map.of(1_000 * latencyMillis, 10 * writesPerSecond), 0, null);
   }
 
   /** Stops a data member, or a witness in all its groups. */

@@ -3,6 +3,7 @@ package io.rejoindb.admin.dashboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.gson.JsonObject;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
@@ -16,6 +17,7 @@ import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
+import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.RereadValue;
@@ -125,9 +127,24 @@ public final class DashboardServer implements AutoCloseable {
           "/overview.js" ->
           readResource(path.substring(1), "text/javascript");
       case "/dashboard.css" -> readResource("dashboard.css", "text/css");
-      case "/status" -> new Content(200, "application/json", Json.format(getStatus()));
+      case "/status" -> new Content(200, "application/json", formatStatus(getStatus()));
       default -> new Content(404, "text/plain", "no such path");
     };
+  }
+
+  /** Adds to each group the command that {@code status} prints below all groups. */
+  private String formatStatus(ClusterStatus status) {
+    JsonObject json = Json.parse(Json.format(status), JsonObject.class);
+    String configArgument = client.getConfig().getFile().toString();
+    for (int index = 0; index < status.groups().size(); index++) {
+      json.getAsJsonArray("groups")
+          .get(index)
+          .getAsJsonObject()
+          .addProperty(
+              "loss_advice",
+              StatusText.formatLossAdvice(status.groups().get(index), configArgument));
+    }
+    return Json.format(json);
   }
 
   private synchronized ClusterStatus getStatus() {

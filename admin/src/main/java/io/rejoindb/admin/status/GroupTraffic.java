@@ -5,6 +5,7 @@ import io.rejoindb.admin.protocol.RecentTraffic;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The data requests of a group's last 10 to 15 s. It sums all members, and so spans a leader
- * change. A percentile is null without a successful request.
+ * change. If a member's part is missing, the rates of reads and writes are those of the leader
+ * since it started to serve. A percentile is null without a successful request.
  */
 public record GroupTraffic(
     double writesPerSecond,
@@ -23,26 +25,56 @@ public record GroupTraffic(
     @Nullable Double readP50Millis,
     @Nullable Double readP99Millis) {
 
-  /** Returns null if no member reported its traffic. */
+  /** A process with a shorter window has restarted, and lost the counts of its predecessor. */
+  private static final long MIN_WINDOW_MILLIS = 10_000;
+
+  /** Returns null if the members that answered do not determine the rates. */
   static @Nullable GroupTraffic sumMembers(GroupView view) {
     List<RecentTraffic> parts =
-        view.observations().stream()
-            .map(Observation::status)
-            .filter(Objects::nonNull)
-            .map(ProcessStatus::traffic)
-            .filter(Objects::nonNull)
-            .toList();
-    if (parts.isEmpty()) {
+        view.observations().stream().flatMap(member -> findTraffic(member).stream()).toList();
+    List<RecentTraffic> rateParts = isWindowComplete(view) ? parts : listLeaderTraffic(view);
+    if (rateParts.isEmpty()) {
       return null;
     }
     return new GroupTraffic(
-        computeRate(parts, part -> sumCounts(part.writeCountsByMicros())),
-        computeRate(parts, part -> sumCounts(part.readCountsByMicros())),
+        computeRate(rateParts, part -> sumCounts(part.writeCountsByMicros())),
+        computeRate(rateParts, part -> sumCounts(part.readCountsByMicros())),
         computeRate(parts, RecentTraffic::errorCount),
         computePercentile(parts, RecentTraffic::writeCountsByMicros, 50),
         computePercentile(parts, RecentTraffic::writeCountsByMicros, 99),
         computePercentile(parts, RecentTraffic::readCountsByMicros, 50),
         computePercentile(parts, RecentTraffic::readCountsByMicros, 99));
+  }
+
+  private static boolean isWindowComplete(GroupView view) {
+    return view.findLeader().stream()
+            .allMatch(leader -> findTraffic(leader.observation()).isPresent())
+        && view.findDataObservations(member ->
+                member.status() == null
+                    || findTraffic(member)
+                        .filter(part -> part.windowMillis() < MIN_WINDOW_MILLIS)
+                        .isPresent())
+            .isEmpty();
+  }
+
+  /** Returns the leader's traffic with the time for which it has served as the window, if known. */
+  private static List<RecentTraffic> listLeaderTraffic(GroupView view) {
+    RecentTraffic part =
+        view.findLeader().flatMap(leader -> findTraffic(leader.observation())).orElse(null);
+    Long servingMillis = part == null ? null : part.servingMillis();
+    return part == null || servingMillis == null
+        ? List.of()
+        : List.of(
+            new RecentTraffic(
+                servingMillis,
+                part.readCountsByMicros(),
+                part.writeCountsByMicros(),
+                part.errorCount(),
+                servingMillis));
+  }
+
+  private static Optional<RecentTraffic> findTraffic(Observation member) {
+    return Optional.ofNullable(member.status()).map(ProcessStatus::traffic);
   }
 
   double getRequestsPerSecond() {

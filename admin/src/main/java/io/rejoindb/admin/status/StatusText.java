@@ -239,6 +239,13 @@ public final class StatusText {
             .allMatch(supported -> supported != null && supported.isAtLeast(GroupFormat.LATEST));
   }
 
+  /** Returns the command that declares the awaited members of {@code group} lost, or else "". */
+  public static String formatLossAdvice(GroupStatus group, String configArgument) {
+    return formatWaitingAdvice(List.of(group))
+        .strip()
+        .replace("--config CONFIG", "--config " + configArgument);
+  }
+
   /** The command is complete, however long, so that one invocation clears every waiting group. */
   private static String formatWaitingAdvice(List<GroupStatus> problems) {
     List<GroupStatus> waiting =

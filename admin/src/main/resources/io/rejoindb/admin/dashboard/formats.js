@@ -5,6 +5,7 @@ export const UNKNOWN = "–";
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
 export function formatNumber(value) {
+  if (value > 0 && value < 0.05) return "<0.1";
   return value?.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? UNKNOWN;
 }
 

@@ -34,8 +34,9 @@ function createReasonCell({ group, member }) {
   ];
 }
 
+/** A latency of 0 has not been measured. */
 function createLatencyColumn(label, field) {
-  return { label, className: "number", createCell: ({ member }) => formatMillis(member.speed && member.speed.latencies[field] / 1e6) };
+  return { label, className: "number", createCell: ({ member }) => formatMillis(member.speed?.latencies[field] / 1e6 || null) };
 }
 
 function createBytesColumn(label, findBytes) {
@@ -85,7 +86,8 @@ export function createGroupView(group, events) {
     createSection([`Group ${group.id}`, createBadge(getStateName(group))],
       createElement("p", {}, group.reason),
       group.advice && createElement("p", { className: "advice" }, group.advice),
-      createNote(`Slots ${group.slots}${moves.join("")} · term ${group.term} · commit index ${formatNumber(group.commit_index)} · ` +
+      group.loss_advice && createElement("p", { className: "advice command" }, group.loss_advice),
+      createNote(`Slots ${group.slots}${moves.join("")} · term ${group.term || UNKNOWN} · commit index ${formatNumber(group.commit_index || null)} · ` +
         `${group.voter_count} proven data voters`)),
     createGroupFigures(group),
     createSection("Members", createTable("members", MEMBER_COLUMNS, group.members.map((member) => ({ group, member })))),

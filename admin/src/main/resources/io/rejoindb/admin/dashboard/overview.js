@@ -48,7 +48,9 @@ function sumGroups(groups, findValue) {
 }
 
 function createTotals({ groups, available_group_count }) {
-  const formatRate = (field) => formatNumber(sumGroups(groups, (group) => group.traffic?.[field]));
+  const measuredCount = groups.filter((group) => group.traffic).length;
+  const createRateFigure = (label, field) => [label, formatNumber(sumGroups(groups, (group) => group.traffic?.[field])),
+    measuredCount < groups.length && `in ${measuredCount} measured of ${groups.length} groups`];
   const createWorstFigure = (label, column) => {
     const group = sortGroups(groups, column)[0];
     const value = column.createCell(group);
@@ -58,9 +60,9 @@ function createTotals({ groups, available_group_count }) {
     ["Groups serving", `${available_group_count} of ${groups.length}`],
     createWorstFigure("Worst write p99", findColumn("write-p99")),
     createWorstFigure("Worst read p99", findColumn("read-p99")),
-    ["Writes/s", formatRate("writes_per_second")],
-    ["Reads/s", formatRate("reads_per_second")],
-    ["Errors/s", formatRate("errors_per_second")],
+    createRateFigure("Writes/s", "writes_per_second"),
+    createRateFigure("Reads/s", "reads_per_second"),
+    createRateFigure("Errors/s", "errors_per_second"),
   ]);
 }
 

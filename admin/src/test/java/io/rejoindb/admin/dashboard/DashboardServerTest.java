@@ -32,7 +32,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DashboardServerTest {
   private static final InetSocketAddress ANY_LOOPBACK_PORT =
@@ -172,9 +171,6 @@ class DashboardServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the text of rejoindb status has the command",
-      withExceptions = AssertionError.class)
   void showsTheCommandThatDeclaresALoss() throws Exception {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.loseQuorum(new GroupId(0), "orders-0-2");
@@ -182,6 +178,17 @@ class DashboardServerTest {
         Browser browser = openBrowser(server, "#group=0")) {
       assertThat(browser.waitForText("body", "declare-lost"))
           .containsPattern("rejoindb declare-lost .*orders-0-2");
+    }
+  }
+
+  @Test
+  void showsNoZeroForAnUnmeasuredLatency() throws Exception {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.reportSlowSyncs("orders-0-2", 5);
+
+    try (DashboardServer server = new DashboardServer(cluster.client, ANY_LOOPBACK_PORT);
+        Browser browser = openBrowser(server, "#group=0")) {
+      assertThat(browser.waitForText("body", "90 ms")).doesNotContainPattern("(?<![0-9])0 ms");
     }
   }
 

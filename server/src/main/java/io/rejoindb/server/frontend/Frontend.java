@@ -272,7 +272,11 @@ public final class Frontend {
     } else {
       context.mirror().recordServingStart(getNanos());
     }
+    boolean wasServing = isServing;
     isServing = context.replica().findSession() != null;
+    if (isServing && !wasServing) {
+      trafficWindow.recordServingStart();
+    }
     loops.executeForEach(ClientConnection::onLeaderChanged);
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the traffic of the last 10 to 15 s from snapshots of the totals, at no cost per request.
@@ -27,9 +28,12 @@ final class TrafficWindow {
   private final Supplier<Snapshot> snapshotSupplier;
   private final Deque<Snapshot> snapshots = new ArrayDeque<>();
   private volatile Snapshot oldestSnapshot;
+  private volatile @Nullable Long servingStartNanos;
+  private final LongSupplier nanoClock;
 
   /** {@code totalsSupplier} must return a copy. */
   TrafficWindow(LongSupplier nanoClock, Supplier<FrontendMetrics> totalsSupplier) {
+    this.nanoClock = nanoClock;
     snapshotSupplier = () -> new Snapshot(nanoClock.getAsLong(), totalsSupplier.get());
     oldestSnapshot = snapshotSupplier.get();
     snapshots.add(oldestSnapshot);
@@ -48,13 +52,26 @@ final class TrafficWindow {
     oldestSnapshot = snapshots.element();
   }
 
+  void recordServingStart() {
+    servingStartNanos = nanoClock.getAsLong();
+  }
+
   RecentTraffic getTraffic() {
+    Long servingNanos = servingStartNanos;
     Snapshot start = oldestSnapshot;
     Snapshot end = snapshotSupplier.get();
+    long windowMillis = computeMillis(start.nanos(), end.nanos());
     return new RecentTraffic(
-        Math.max(1, TimeUnit.NANOSECONDS.toMillis(end.nanos() - start.nanos())),
+        windowMillis,
         end.totals().getReadLatency().subtractCounts(start.totals().getReadLatency()),
         end.totals().getWriteLatency().subtractCounts(start.totals().getWriteLatency()),
-        end.getErrorCount() - start.getErrorCount());
+        end.getErrorCount() - start.getErrorCount(),
+        servingNanos == null
+            ? null
+            : Math.min(windowMillis, computeMillis(servingNanos, end.nanos())));
+  }
+
+  private static long computeMillis(long startNanos, long endNanos) {
+    return Math.max(1, TimeUnit.NANOSECONDS.toMillis(endNanos - startNanos));
   }
 }

@@ -21,10 +21,23 @@ class TrafficWindowTest {
     advanceWindow(window);
 
     assertThat(window.getTraffic())
-        .isEqualTo(new RecentTraffic(10_000, Map.of(33L, 1L), Map.of(1_049L, 1L), 2));
+        .isEqualTo(new RecentTraffic(10_000, Map.of(33L, 1L), Map.of(1_049L, 1L), 2, null));
     advanceWindow(window);
     assertThat(window.getTraffic())
-        .isEqualTo(new RecentTraffic(10_000, Map.of(33L, 1L), Map.of(), 0));
+        .isEqualTo(new RecentTraffic(10_000, Map.of(33L, 1L), Map.of(), 0, null));
+  }
+
+  @Test
+  void reportsThePartOfTheWindowSinceTheStartOfServing() {
+    TrafficWindow window = new TrafficWindow(() -> nowNanos, this::copyMetrics);
+    advanceWindow(window);
+    window.recordServingStart();
+    advanceWindow(window);
+    assertThat(window.getTraffic().servingMillis()).isEqualTo(5_000);
+
+    advanceWindow(window);
+    advanceWindow(window);
+    assertThat(window.getTraffic().servingMillis()).isEqualTo(10_000);
   }
 
   @Test
