@@ -6,6 +6,9 @@
 
 **Cause.** The restore compares the owners by each group's own clock, and moves the time back by at most 1 s. A replay needs a backup of its group. `FeedStarter` needs three rounds without a change of owner.
 
+**Fixed: added groups.** The archiver follows a group that the latest backup lacks from its first entry, and a restore replays that onto an empty store. It does so only for the group's initial history,
+because a later one lacks the writes that a forced recovery lost. `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup` and `RestoreCompletenessTest.anAddedGroupIsRestoredFromABackupThatPrecedesIt` show it.
+
 **Open.** No fix has been tried yet.
 
 **Test.** In `MovedSlotsRestoreTest`, `aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` and `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup`; and `FeedStarterTest.findsAPositionWhileOneSlotMovesInEachRound`. All are expected to fail.

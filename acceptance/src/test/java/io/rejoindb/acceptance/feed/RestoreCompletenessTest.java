@@ -7,6 +7,7 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.ClockFaults;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.SyncFaults;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.ProcessGateway;
@@ -22,18 +23,23 @@ import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.load.ClusterClients;
+import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +47,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Exit code 0, and the archiver's state {@code current}, mean a complete and current result. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -195,6 +202,47 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aBackupCopiesAGroupAgainThatHasClaimedOrphanedSlots() throws Exception {
+    startCluster(3, Cli.getLauncher());
+    GroupId target = new GroupId(1);
+    MemberName survivor = findFollower(target);
+    List<MemberName> members = cluster.getLayout().getMembers(target);
+    cluster.kill(List.of(survivor));
+    Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
+    List<MemberName> lostMembers = members.stream().filter(name -> !name.equals(survivor)).toList();
+    cluster.kill(lostMembers);
+    for (MemberName name : lostMembers) {
+      cluster.getVolumes().attachVolume(name, clusters.createDirectory());
+    }
+    cluster.start(members);
+    Cli.assertSucceeds("force-recover", configOption, "--group=1", "--accept-data-loss");
+
+    try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
+      backup.waitForOutput("exactly one owner of slots 0-99");
+      Cli.assertSucceeds("claim-slots", configOption, "--group=2", "--orphaned-slots=0-99");
+
+      assertThat(backup.waitForExit().exitCode()).isZero();
+    }
+  }
+
+  @Test
+  void aBackupSkipsASourceWhoseVolumeIsStalled() throws Exception {
+    SyncFaults syncs = new SyncFaults(clusters.createDirectory());
+    startCluster(1, syncs.getLauncher());
+    MemberName source = findFollower(GROUP);
+    syncs.blockSyncs(cluster.getProcess(source));
+    client.execute(Commands.set(LOW_KEY, "1"));
+    cluster.waitUntil(
+        GROUP,
+        status -> status.findMember(source).orElseThrow().reason().contains("does not complete"));
+    List<String> lines = new CopyOnWriteArrayList<>();
+
+    createBackupInProcess(cluster.getAdmin(), lines::add);
+
+    assertThat(lines).isNotEmpty().noneMatch(line -> line.contains("has not prepared the image"));
+  }
+
+  @Test
   void aRepeatedExportHasTheWritesSinceTheFailedRun() throws Exception {
     startCluster(2, Cli.getLauncher());
     Path directory = clusters.createDirectory();
@@ -235,6 +283,31 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aTwiceInterruptedImportKeepsChangesToFinishedLines() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    Path file =
+        Files.write(
+            clusters.createDirectory().resolve("orders.jsonl"),
+            IntStream.range(0, 200)
+                .mapToObj(number ->
+                    "{\"kind\":\"set\",\"key\":\"order:%d\",\"value\":\"%d\"}"
+                        .formatted(number == 20 ? 0 : number, number))
+                .toList());
+    List<Object> arguments =
+        List.of("import", configOption, "--progress-directory=" + backups, "--overwrite", file);
+    interruptImport(arguments, "--rate=10", "order:60");
+    IntStream.range(0, 15).forEach(number -> client.execute(Commands.delete("order:" + number)));
+    client.execute(Commands.set("order:25", "-1"));
+    interruptImport(arguments, "--rate=1", "order:2");
+
+    Cli.assertSucceeds(arguments.toArray());
+
+    assertThat(client.execute(Commands.increment("order:25", 0))).isEqualTo(-1);
+    assertThat(client.execute(Commands.increment("order:0", 0))).isEqualTo(20);
+    assertThat(client.execute(Commands.increment("order:14", 0))).isEqualTo(14);
+  }
+
+  @Test
   void theArchiverTakesABackupAfterARemovalAndAfterADamagedManifest() throws Exception {
     startCluster(2, Cli.getLauncher());
     client.execute(Commands.set(HIGH_KEY, "1"));
@@ -268,9 +341,6 @@ class RestoreCompletenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the archiver reads only the manifest of a backup",
-      withExceptions = AssertionError.class)
   void theArchiverReplacesABackupWithADamagedFile() throws Exception {
     startCluster(1, Cli.getLauncher());
     client.execute(Commands.set(LOW_KEY, "1"));
@@ -280,6 +350,90 @@ class RestoreCompletenessTest {
     startArchiver();
 
     assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+  }
+
+  @Test
+  void aRunningArchiverReplacesABackupAndASegmentWithAFlippedBit() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    Cli archiver = startArchiver();
+
+    flipFirstBit(backups.resolve("backup-000001/group-0/CURRENT"));
+    archiver.waitForOutput("Wrote backup-000002");
+
+    client.execute(Commands.set(LOW_KEY, "1"));
+    assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+    try (Stream<Path> files = Files.walk(backups.resolve("archive"))) {
+      flipFirstBit(
+          files.filter(file -> file.toString().endsWith(".log")).findFirst().orElseThrow());
+    }
+    archiver.waitForOutput("Wrote backup-000003");
+    assertThat(exportAt(Instant.now())).contains(LOW_KEY);
+  }
+
+  @Test
+  void anAddedGroupIsRestoredFromABackupThatPrecedesIt() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    startArchiver();
+    // The lock of a running backup keeps the archiver from taking one.
+    try (LocalDisk lock = LocalDisk.lock(backups)) {
+      lock.lockForWriting();
+      client.execute(Commands.set(HIGH_KEY, "1"));
+      cluster.addGroups(2);
+      Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=1");
+      client.execute(Commands.set(HIGH_KEY + "2", "1"));
+      Instant time = Instant.now();
+
+      assertThat(exportAt(time)).isEmpty();
+      Path directory = clusters.createDirectory();
+      assertThat(runExport(directory, "--backup=" + backups, "--time=" + time).exitCode()).isZero();
+      assertThat(Files.readAllLines(directory.resolve("group-1.jsonl"))).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 20", "false, 60", "true, 60"})
+  void aRollbackOfAllVolumesDoesNotMixTwoLogs(boolean hasOnlyBackup, int newKeyCount)
+      throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    cluster.killAll();
+    Map<MemberName, Path> copies = new HashMap<>();
+    for (MemberName member : cluster.getLocalNames()) {
+      copies.put(
+          member,
+          cluster.getVolumes().copyIdleVolume(member, cluster.getVolumes().getVolume(member)));
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    Cli archiver = startArchiver();
+    writeKeys("lost:", 20);
+    Instant lostTime = Instant.now();
+    assertThat(exportAt(lostTime)).contains("lost:19");
+    archiver.getProcess().destroyForcibly().waitFor();
+    if (hasOnlyBackup) {
+      Directories.deleteTree(backups.resolve("archive"));
+      createBackup();
+    }
+    cluster.killAll();
+    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
+      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    client = clusters.connect(cluster);
+    writeKeys("new:", newKeyCount);
+    Instant unarchivedTime = Instant.now();
+
+    startArchiver();
+
+    assertThat(exportAt(Instant.now())).doesNotContain("lost:").hasLineCount(1 + newKeyCount);
+    assertThat(
+            runExport(clusters.createDirectory(), "--backup=" + backups, "--time=" + unarchivedTime)
+                .errorOutput())
+        .contains("does not cover");
+    if (!hasOnlyBackup) {
+      assertThat(exportAt(lostTime)).doesNotContain("new:").hasLineCount(21);
+    }
   }
 
   @Test
@@ -372,6 +526,26 @@ class RestoreCompletenessTest {
     client = clusters.connect(cluster);
     configOption = "--config=" + cluster.getConfig().getFile();
     backups = clusters.createDirectory();
+  }
+
+  private void writeKeys(String prefix, int keyCount) {
+    IntStream.range(0, keyCount)
+        .forEach(number -> client.execute(Commands.set(prefix + number, "1")));
+  }
+
+  private void interruptImport(List<Object> arguments, String rateOption, String lastKey)
+      throws Exception {
+    try (Cli _ = Cli.start(Stream.concat(arguments.stream(), Stream.of(rateOption)).toArray())) {
+      Conditions.waitUntil(lastKey, () -> client.execute(Commands.exists(lastKey)));
+    }
+  }
+
+  private static void flipFirstBit(Path file) throws Exception {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+      int firstByte = content.read();
+      content.seek(0);
+      content.write(firstByte ^ 0x40);
+    }
   }
 
   private Cli startArchiver() throws Exception {

@@ -5,7 +5,6 @@ import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.HistoryId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,7 @@ final class ArchiveCoverage {
 
   private final Path backups;
   private final LongSupplier nanoClock;
-  private final Map<GroupId, HistoryId> historyByGroup = new HashMap<>();
+  private final Map<GroupId, GroupArchive> archiveByGroup = new HashMap<>();
   private final Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
   private final Map<GroupId, Long> caughtUpNanosByGroup = new HashMap<>();
 
@@ -40,12 +39,12 @@ final class ArchiveCoverage {
 
   /** Starts from {@code manifest} and the ownership files that continue it. */
   synchronized void recordBackup(BackupManifest manifest) throws IOException {
-    historyByGroup.clear();
+    archiveByGroup.clear();
     ownershipByGroup.clear();
     for (GroupBackup backup : manifest.groups()) {
-      historyByGroup.put(backup.group(), backup.historyId());
+      GroupArchive archive = backup.getArchive(backups);
+      archiveByGroup.put(backup.group(), archive);
       ownershipByGroup.put(backup.group(), manifest.getOwnership(backup));
-      GroupArchive archive = new GroupArchive(backups, backup.group(), backup.historyId());
       var _ = tryReplaceOwnership(archive, archive.findLastOwnership());
     }
     updateInexactSlots();
@@ -85,7 +84,7 @@ final class ArchiveCoverage {
     if (ownership == null
         || known == null
         || ownership.revision() <= known.revision()
-        || !archive.historyId().equals(historyByGroup.get(archive.group()))) {
+        || !archive.equals(archiveByGroup.get(archive.group()))) {
       return false;
     }
     ownershipByGroup.put(archive.group(), ownership);

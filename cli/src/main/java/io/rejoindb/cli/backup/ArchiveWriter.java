@@ -2,6 +2,7 @@ package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
@@ -10,6 +11,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
@@ -33,16 +35,24 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveWriter {
   private static final int SEGMENT_BYTES = 8 << 20;
 
+  /** How many frames of {@code segment} are durable. */
+  private record SyncedEnd(Path segment, int frameCount) {}
+
   private final GroupArchive archive;
   private final ArchiveClock clock = new ArchiveClock();
   private volatile LogIndex startIndex;
+  private volatile @Nullable SyncedEnd syncedEnd;
+  private volatile boolean isDamaged;
   private LogPosition position;
+  private EntryMark mark;
   private @Nullable SlotOwnership ownership;
   private @Nullable Path segment;
   private long segmentBytes;
   private boolean isClockSetBack;
 
-  private ArchiveWriter(GroupArchive archive, LogPosition position) throws IOException {
+  private ArchiveWriter(GroupArchive archive, LogPosition position, EntryMark mark)
+      throws IOException {
+    this.mark = mark;
     this.archive = archive;
     this.position = position;
     startIndex = archive.findStartIndex();
@@ -59,7 +69,8 @@ final class ArchiveWriter {
     if (frames.isEmpty()) {
       return startArchive(archive, LogIndex.ZERO, backup, logEnd);
     }
-    ArchiveWriter writer = new ArchiveWriter(archive, frames.getLast().getLastPosition());
+    ArchiveWriter writer =
+        new ArchiveWriter(archive, frames.getLast().getLastPosition(), archive.findLastMark());
     frames.forEach(writer.clock::recordFrame);
     return writer;
   }
@@ -71,12 +82,46 @@ final class ArchiveWriter {
   static ArchiveWriter startArchive(
       GroupArchive archive, LogIndex gapIndex, @Nullable GroupBackup backup, LogPosition logEnd)
       throws IOException {
-    LogPosition position =
-        backup != null && backup.includesEntry(archive.historyId(), gapIndex.next())
-            ? backup.position()
-            : logEnd;
+    return backup != null && backup.includesEntry(archive, gapIndex.next())
+        ? startAfter(archive, backup.position(), backup.getMark())
+        : startAfter(archive, logEnd, EntryMark.NONE);
+  }
+
+  private static ArchiveWriter startAfter(
+      GroupArchive archive, LogPosition position, EntryMark mark) throws IOException {
     createFile(archive, archive.getFile(position.index(), GroupArchive.START_SUFFIX));
-    return new ArchiveWriter(archive, position);
+    return new ArchiveWriter(archive, position, mark);
+  }
+
+  /** Returns a writer that starts anew at the same position if this one's files are damaged. */
+  ArchiveWriter restartIfDamaged() throws IOException {
+    return isDamaged ? startAfter(archive, position, mark) : this;
+  }
+
+  /** Reads the files that continue {@code backup}, and throws if they are damaged. Thread-safe. */
+  void verifyFiles(GroupBackup backup) throws IOException {
+    SyncedEnd end = syncedEnd;
+    if (end == null || !continuesBackup(backup)) {
+      return;
+    }
+    try {
+      archive.verifyFiles(backup.position().index(), end.segment(), end.frameCount());
+    } catch (AdminException | IOException damage) {
+      isDamaged = true;
+      throw damage;
+    }
+  }
+
+  /**
+   * Returns whether the archive has reached {@code backup}, which it continues. If it has had no
+   * data entry since its start, it takes the mark of {@code backup} as its own.
+   */
+  boolean tryJoinBackup(GroupBackup backup) {
+    if (backup.position().index().isAfter(position.index())) {
+      return false;
+    }
+    mark = mark.isPresent() ? mark : backup.getMark();
+    return true;
   }
 
   /**
@@ -84,7 +129,7 @@ final class ArchiveWriter {
    * Thread-safe.
    */
   boolean continuesBackup(@Nullable GroupBackup backup) {
-    return backup != null && backup.includesEntry(archive.historyId(), startIndex);
+    return backup != null && !isDamaged && backup.includesEntry(archive, startIndex);
   }
 
   /** Returns the groups to which the archived entries have released slots. */
@@ -104,13 +149,15 @@ final class ArchiveWriter {
   }
 
   ArchiveRequest createNextRequest() {
-    return new ArchiveRequest(archive.historyId(), position);
+    return new ArchiveRequest(archive.historyId(), position, mark);
   }
 
   /** Appends the reply to {@link #createNextRequest}, and syncs it. Returns its size in bytes. */
   int appendReply(ArchiveReply reply) throws IOException {
     Path file = segment != null ? segment : createSegment();
     for (LogEntry entry : reply.entries()) {
+      EntryMark entryMark = LoggedState.readMark(entry);
+      mark = entryMark.isPresent() ? entryMark : mark;
       SlotOwnership changed = LoggedState.findOwnership(entry);
       if (changed != null) {
         writeOwnership(entry);
@@ -134,6 +181,9 @@ final class ArchiveWriter {
       output.write(bytes);
       output.getChannel().force(false);
     }
+    SyncedEnd end = syncedEnd;
+    syncedEnd =
+        new SyncedEnd(file, end != null && end.segment().equals(file) ? end.frameCount() + 1 : 1);
     position = frame.getLastPosition();
     return bytes.length;
   }

@@ -17,13 +17,17 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.keyspace.EntryMark;
+import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.image.ImageFile;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,9 @@ public record BackupManifest(
    * One group's checkpoint.
    *
    * @param position the last entry that it holds, which is committed
+   * @param mark that of its last data entry; absent before group format 5
+   * @param archiveBranch the latest {@link GroupArchive#branch} when its copy started
+   * @param versionEpoch that of its highest version; null from earlier builds
    * @param timeMillis when it was taken, and at least its logged clock unless that is ahead of the
    *     agreed time. That alone may predate writes that a forced recovery has lost.
    * @param ownership null in a backup of release 0.1.0
@@ -60,6 +67,9 @@ public record BackupManifest(
       MemberName source,
       HistoryId historyId,
       LogPosition position,
+      @Nullable EntryMark mark,
+      long archiveBranch,
+      @Nullable Integer versionEpoch,
       long timeMillis,
       @Nullable SlotOwnership ownership,
       long transferredBytes,
@@ -70,13 +80,52 @@ public record BackupManifest(
       files = List.copyOf(files);
     }
 
-    GroupBackup withTime(long newTimeMillis) {
+    /** Returns the state before the first entry of {@code archive}, which needs no files. */
+    static GroupBackup createEmpty(GroupArchive archive, MemberName source) {
       return new GroupBackup(
-          group, source, historyId, position, newTimeMillis, ownership, transferredBytes, files);
+          archive.group(),
+          source,
+          archive.historyId(),
+          LogPosition.ZERO,
+          null,
+          archive.branch(),
+          0,
+          0,
+          SlotOwnership.createInitial(List.of()),
+          0,
+          List.of());
     }
 
-    boolean includesEntry(HistoryId history, LogIndex index) {
-      return historyId.equals(history) && position.index().isAtLeast(index);
+    GroupBackup withTime(long newTimeMillis) {
+      return new GroupBackup(
+          group,
+          source,
+          historyId,
+          position,
+          mark,
+          archiveBranch,
+          versionEpoch,
+          newTimeMillis,
+          ownership,
+          transferredBytes,
+          files);
+    }
+
+    boolean includesEntry(GroupArchive archive, LogIndex index) {
+      return getArchive(archive.backups()).equals(archive) && position.index().isAtLeast(index);
+    }
+
+    /** Returns the only archive in {@code backups} that can continue this backup. */
+    GroupArchive getArchive(Path backups) {
+      return new GroupArchive(backups, group, historyId, archiveBranch);
+    }
+
+    EntryMark getMark() {
+      return mark == null ? EntryMark.NONE : mark;
+    }
+
+    ArchiveRequest createNextRequest() {
+      return new ArchiveRequest(historyId, position, getMark());
     }
 
     Optional<BackupFile> findFile(ImageFile file) {
@@ -127,6 +176,26 @@ public record BackupManifest(
     CRC32C checksum = new CRC32C();
     checksum.update(Json.format(properties).getBytes(UTF_8));
     return new JsonPrimitive(HexFormat.of().toHexDigits((int) checksum.getValue()));
+  }
+
+  /**
+   * Adds an empty backup for the group of {@code archive}, which was created after this backup. The
+   * ids between the last group and that one count as removed.
+   */
+  BackupManifest withAddedGroup(GroupArchive archive) {
+    ClusterLayout extended = layout.withAddedGroups(1);
+    for (int id = layout.getGroupIdLimit(); id < archive.group().value(); id++) {
+      extended = extended.withoutGroup(new GroupId(id)).withAddedGroups(1);
+    }
+    GroupBackup added =
+        GroupBackup.createEmpty(archive, extended.getMemberName(archive.group(), 0));
+    return new BackupManifest(
+        format,
+        clusterId,
+        extended,
+        settings,
+        startedAt,
+        Stream.concat(groups.stream(), Stream.of(added)).toList());
   }
 
   Optional<GroupBackup> findGroup(GroupId group) {

@@ -57,6 +57,10 @@ final class BackupRepository implements AutoCloseable {
     return Disk.join(backupName, "group-" + group);
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   LocalDisk getDisk() {
     return disk;
   }
@@ -137,8 +141,8 @@ final class BackupRepository implements AutoCloseable {
     return name;
   }
 
-  /** Checks that a group's directory has exactly the manifest's files, with their hashes. */
-  void verifyGroup(String backupName, BackupManifest.GroupBackup group) throws IOException {
+  /** Checks that a group's directory has exactly the manifest's files, with their sizes. */
+  void verifyFileSizes(String backupName, BackupManifest.GroupBackup group) throws IOException {
     String groupDirectory = getGroupDirectory(backupName, group.group());
     List<ImageFile> expected =
         group.files().stream().map(BackupManifest.BackupFile::toImageFile).toList();
@@ -148,8 +152,13 @@ final class BackupRepository implements AutoCloseable {
           directory.resolve(groupDirectory)
               + " is damaged: its file names or sizes differ from the manifest's");
     }
+  }
+
+  /** Checks that a group's directory has exactly the manifest's files, with their hashes. */
+  void verifyGroup(String backupName, BackupManifest.GroupBackup group) throws IOException {
+    verifyFileSizes(backupName, group);
     for (BackupManifest.BackupFile file : group.files()) {
-      String path = Disk.join(groupDirectory, file.name());
+      String path = Disk.join(getGroupDirectory(backupName, group.group()), file.name());
       if (!computeSha256(path).equals(file.sha256())) {
         throw new AdminException(
             directory.resolve(path) + " is damaged: its SHA-256 differs from the manifest's");

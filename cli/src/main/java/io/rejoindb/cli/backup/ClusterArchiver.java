@@ -51,6 +51,7 @@ public final class ClusterArchiver {
   private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
   private final Map<GroupId, Task> tasks = new HashMap<>();
   private final ArchiveCoverage coverage;
+  private final BackupVerifier verifier;
   private volatile AdminClient admin;
   private volatile @Nullable BackupManifest latestManifest;
   private long manifestReadNanos;
@@ -61,6 +62,7 @@ public final class ClusterArchiver {
     this.backups = backups;
     this.options = options;
     coverage = new ArchiveCoverage(backups, System::nanoTime);
+    verifier = new BackupVerifier(backups, options.progress());
     admin = adminOpener.get();
     peers = new PeerClient(admin.getConfig());
   }
@@ -88,13 +90,21 @@ public final class ClusterArchiver {
   }
 
   private void superviseGroups(ExecutorService threads) throws IOException, InterruptedException {
-    String backupName = "";
+    String backupName = readLatestBackup("");
+    Future<?> verification =
+        threads.submit(() -> {
+          verifier.verifyRepeatedly();
+          return verifier;
+        });
     Future<?> backup = CompletableFuture.completedFuture(false);
     while (true) {
       // Read before the latest backup, so that a backup which has just ended is not repeated.
       boolean isBackupRunning = !backup.isDone();
       if (backup.state() == Future.State.FAILED) {
         throw new IllegalStateException("the backup has failed", backup.exceptionNow());
+      }
+      if (verification.state() == Future.State.FAILED) {
+        throw new IllegalStateException("the verification has failed", verification.exceptionNow());
       }
       backupName = readLatestBackup(backupName);
       BackupManifest manifest = findLatestManifest();
@@ -147,7 +157,15 @@ public final class ClusterArchiver {
   }
 
   private Task startTask(GroupId group, ExecutorService threads) {
-    GroupArchiver archiver = new GroupArchiver(backups, group, coverage, options.progress());
+    GroupArchiver archiver =
+        new GroupArchiver(
+            backups,
+            group,
+            coverage,
+            verifier,
+            () -> admin.observeGroup(group),
+            options.progress());
+    verifier.addArchiver(archiver);
     return new Task(
         archiver,
         threads.submit(() -> {
@@ -176,6 +194,9 @@ public final class ClusterArchiver {
                     options.progress().accept("Taking a backup, because " + damage);
                   }
                 });
+        if (manifest != null) {
+          verifier.recordBackup(repository, name, manifest);
+        }
         manifestReadNanos = System.nanoTime();
         if (manifest == null || !manifest.equals(latestManifest)) {
           repository.checkCluster(admin.getConfig().getClusterId());
@@ -197,6 +218,7 @@ public final class ClusterArchiver {
     BackupManifest manifest = latestManifest;
     Set<GroupId> removedGroups = admin.getConfig().getLayout().changes().removedGroups();
     if (manifest == null
+        || verifier.isDamaged(manifest)
         || manifest.startedAt().isAfter(Instant.now().plus(MAX_BACKUP_CLOCK_SKEW))
         || !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
       return null;

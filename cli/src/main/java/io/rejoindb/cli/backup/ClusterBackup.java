@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
-import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
@@ -20,6 +20,8 @@ import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -147,13 +149,24 @@ public final class ClusterBackup {
       if (movedSlots.isEmpty()) {
         return new Result(repository.commitPartial(manifest), manifest);
       }
-      pendingGroups = findInvolvedGroups(manifest, movedSlots);
+      Set<GroupId> involvedGroups = findInvolvedGroups(manifest, movedSlots);
       if (!movedSlots.containsAll(earlierMovedSlots)) {
         deadline.recordProgress();
+      } else if (!earlierMovedSlots.isEmpty()) {
+        involvedGroups.addAll(findLiveOwners(movedSlots));
       }
+      pendingGroups = involvedGroups;
       earlierMovedSlots = movedSlots;
       deadline.waitForRetry("exactly one owner of slots " + movedSlots);
     }
+  }
+
+  /** No copy names a group that has claimed {@code slots} since its own copy. */
+  private List<GroupId> findLiveOwners(SlotSet slots) {
+    return admin.observeGroups(admin.getConfig().getLayout().getGroups()).stream()
+        .filter(view -> view.getOwnership().getOwnedSlots().intersects(slots))
+        .map(GroupView::group)
+        .toList();
   }
 
   /** Returns the groups whose copies have owned any of {@code slots}, and their recipients. */
@@ -193,8 +206,7 @@ public final class ClusterBackup {
     for (int attempt = 0; ; attempt++) {
       try {
         // A follower that is a heartbeat behind gets a few attempts before the next one is tried.
-        MemberStatus source =
-            selectSource(admin.getGroupStatus(group), copy.previous(), attempt / 3);
+        MemberStatus source = selectSource(admin.observeGroup(group), copy.previous(), attempt / 3);
         GroupBackup backup = correctTime(copyFrom(source, copy, required, deadline));
         options
             .progress()
@@ -239,6 +251,9 @@ public final class ClusterBackup {
   private GroupBackup copyFrom(
       MemberStatus source, GroupCopy copy, CommittedPrefix required, RetryDeadline deadline)
       throws IOException {
+    Path backups = repository.getDirectory();
+    GroupArchive archive =
+        GroupArchive.findLatestBranch(backups, copy.group(), required.historyId());
     try (ImageSource image = images.openImage(source.name(), requireNonNull(source.address()))) {
       // The source may have restarted on any volume since its status.
       HistoryId historyId = image.getManifest().historyId();
@@ -259,6 +274,7 @@ public final class ClusterBackup {
       return copy.copyImage(
           image,
           source.name(),
+          historyId.equals(archive.historyId()) ? archive.branch() : 0,
           byteCount -> {
             deadline.recordProgress();
             limiter.waitForUnits(byteCount);
@@ -293,16 +309,19 @@ public final class ClusterBackup {
     return backup;
   }
 
-  /** Prefers the previous source, since replicas do not share files, and takes the leader last. */
+  /**
+   * Prefers the previous source, since replicas do not share files. It takes the leader after the
+   * other followers, and a member whose volume is stalled last.
+   */
   private static MemberStatus selectSource(
-      GroupStatus status, @Nullable GroupBackup previous, int round)
-      throws ImageUnavailableException {
+      GroupView view, @Nullable GroupBackup previous, int round) throws ImageUnavailableException {
     List<MemberStatus> candidates =
-        status.members().stream()
+        GroupAnalysis.analyze(view).members().stream()
             .filter(member ->
                 !member.witness() && member.state().isProvenVoter() && member.address() != null)
             .sorted(
-                Comparator.comparing((MemberStatus member) -> member.state() == MemberState.LEADER)
+                Comparator.comparing((MemberStatus member) -> isStalled(view, member.name()))
+                    .thenComparing(member -> member.state() == MemberState.LEADER)
                     .thenComparing(
                         member -> previous == null || !member.name().equals(previous.source())))
             .toList();
@@ -310,5 +329,11 @@ public final class ClusterBackup {
       throw new ImageUnavailableException("no proven voter is reachable");
     }
     return candidates.get(round % candidates.size());
+  }
+
+  private static boolean isStalled(GroupView view, MemberName name) {
+    return view.getResponders().stream()
+        .anyMatch(responder ->
+            responder.name().equals(name) && responder.report().has(Report.Flag.STALLED));
   }
 }

@@ -101,6 +101,7 @@ public final class ClusterRestore {
   private static void writeVolumes(
       RestorePoint point, ClusterConfig config, Path directory, Options options)
       throws IOException {
+    int highestEpoch = point.findHighestEpoch();
     Path volumes = Files.createDirectory(directory.resolve(VOLUMES_DIRECTORY));
     var _ =
         Parallel.map(
@@ -112,7 +113,8 @@ public final class ClusterRestore {
                       .collect(
                           Collectors.toMap(name -> name, name -> volumes.resolve(name.value())));
               try {
-                VolumeRestore.restoreVolumes(point, config, group, directories, directory);
+                VolumeRestore.restoreVolumes(
+                    point, highestEpoch, config, group, directories, directory);
               } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
               }

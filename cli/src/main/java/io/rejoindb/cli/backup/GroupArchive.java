@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
@@ -19,9 +20,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,20 +34,70 @@ import org.jspecify.annotations.Nullable;
  * follow that index. {@code INDEX.ownership} repeats an entry that changes the group's slots, so
  * that a restore finds each slot's owner without reading every group's segments. An empty {@code
  * INDEX.start} marks where it began without a backup to continue, or where the group's clock was
- * set back.
+ * set back, or where the earlier files were found damaged.
+ *
+ * @param branch 0, or a higher number after each rollback of the group, which reuses its indexes
  */
-record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
+record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branch) {
   static final String DIRECTORY_NAME = "archive";
   static final String SEGMENT_SUFFIX = ".log";
   static final String OWNERSHIP_SUFFIX = ".ownership";
   static final String START_SUFFIX = ".start";
   private static final int INDEX_DIGIT_COUNT = 19;
+  private static final String GROUP_PREFIX = "group-";
+  private static final String UUID_PATTERN = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   /** The frames of a segment up to the first invalid one, which {@code damage} describes. */
   record Segment(List<ArchiveFrame> frames, @Nullable String damage) {}
 
+  static GroupArchive findLatestBranch(Path backups, GroupId group, HistoryId historyId)
+      throws IOException {
+    String prefix = historyId.value() + ".";
+    long branch =
+        listChildren(getGroupDirectory(backups, group), Pattern.quote(prefix) + "[0-9]{1,18}")
+            .stream()
+            .mapToLong(
+                child -> Long.parseLong(child.getFileName().toString().substring(prefix.length())))
+            .max()
+            .orElse(0);
+    return new GroupArchive(backups, group, historyId, branch);
+  }
+
+  /** Returns the archives that have the log of their group from its first entry, by group id. */
+  static List<GroupArchive> listArchivesFromCreation(Path backups, int firstGroupId)
+      throws IOException {
+    List<GroupArchive> archives = new ArrayList<>();
+    for (Path directory :
+        listChildren(backups.resolve(DIRECTORY_NAME), GROUP_PREFIX + "[0-9]{1,4}")) {
+      int id =
+          Integer.parseInt(directory.getFileName().toString().substring(GROUP_PREFIX.length()));
+      for (Path child :
+          id < firstGroupId ? List.<Path>of() : listChildren(directory, UUID_PATTERN)) {
+        HistoryId historyId = new HistoryId(UUID.fromString(child.getFileName().toString()));
+        GroupArchive archive = new GroupArchive(backups, new GroupId(id), historyId, 0);
+        List<Path> segments = archive.listFiles(SEGMENT_SUFFIX);
+        if (!segments.isEmpty() && parseIndex(segments.getFirst()).equals(LogIndex.ZERO)) {
+          archives.add(archive);
+        }
+      }
+    }
+    archives.sort(Comparator.comparing(GroupArchive::group));
+    return archives;
+  }
+
+  /** Numbers it by the time, so that no backup of a deleted branch names it. */
+  GroupArchive createNextBranch() {
+    return new GroupArchive(
+        backups, group, historyId, Math.max(branch + 1, System.currentTimeMillis()));
+  }
+
+  private static Path getGroupDirectory(Path backups, GroupId group) {
+    return backups.resolve(DIRECTORY_NAME, GROUP_PREFIX + group);
+  }
+
   Path getDirectory() {
-    return backups.resolve(DIRECTORY_NAME, "group-" + group, historyId.value().toString());
+    return getGroupDirectory(backups, group)
+        .resolve(historyId.value() + (branch == 0 ? "" : "." + branch));
   }
 
   Path getFile(LogIndex index, String suffix) {
@@ -76,6 +129,48 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
   LogIndex findStartIndex() throws IOException {
     List<Path> files = listFiles(START_SUFFIX);
     return files.isEmpty() ? LogIndex.ZERO : parseIndex(files.getLast());
+  }
+
+  /** Returns the mark of the last data entry, if that follows {@link #findStartIndex}. */
+  EntryMark findLastMark() throws IOException {
+    LogIndex startIndex = findStartIndex();
+    for (Path file : listSegmentsFrom(startIndex).reversed()) {
+      for (ArchiveFrame frame : readSegment(file).frames().reversed()) {
+        for (LogEntry entry : frame.entries().reversed()) {
+          // The first entry of a term is empty, and has neither a clock nor a mark.
+          if (LoggedState.readClockMillis(entry) != 0) {
+            return entry.index().isAfter(startIndex) ? LoggedState.readMark(entry) : EntryMark.NONE;
+          }
+        }
+      }
+    }
+    return EntryMark.NONE;
+  }
+
+  /**
+   * Throws unless the files continue a backup at {@code backupIndex} without a gap, up to the first
+   * {@code frameCount} frames of {@code lastSegment}.
+   */
+  void verifyFiles(LogIndex backupIndex, Path lastSegment, int frameCount) throws IOException {
+    var _ = readOwnershipEvents(backupIndex);
+    LogIndex index = backupIndex;
+    for (Path file :
+        listSegmentsFrom(
+            backupIndex.isAfter(parseIndex(lastSegment)) ? parseIndex(lastSegment) : backupIndex)) {
+      List<ArchiveFrame> frames = readSegment(file).frames();
+      for (ArchiveFrame frame : frames) {
+        if (frame.after().index().isAfter(index)) {
+          throw new AdminException(
+              "the entries between index %s and %s are missing".formatted(index, file));
+        }
+        LogIndex lastIndex = frame.getLastPosition().index();
+        index = lastIndex.isAfter(index) ? lastIndex : index;
+      }
+      if (file.equals(lastSegment) && frames.size() >= frameCount) {
+        return;
+      }
+    }
+    throw new AdminException(lastSegment + " is damaged or missing");
   }
 
   /** Returns null if the last ownership file is missing or damaged. */
@@ -143,18 +238,26 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
    * Applies the entries that follow the state of {@code store}, up to the first one after {@code
    * timeMillis}. It reads on, to detect a correction of the clock that has passed that time.
    *
+   * @param mark that of the last data entry in {@code store}
    * @param laterIndex an index that is known to be from after {@code timeMillis}, or null to read
    *     to the end
    * @return null, or the reason why the archive does not determine the state at that time
    */
   @Nullable AdminException replayEntries(
-      StateStore store, long timeMillis, @Nullable LogIndex laterIndex) throws IOException {
+      StateStore store, EntryMark mark, long timeMillis, @Nullable LogIndex laterIndex)
+      throws IOException {
     LogIndex index = store.getAppliedState().position().index();
     ReplayBoundary boundary = new ReplayBoundary(timeMillis);
+    MarkSequence marks = new MarkSequence(index, mark);
     String damage = null;
     for (Path file : listSegmentsFrom(index)) {
       Segment segment = readSegment(file);
       for (ArchiveFrame frame : segment.frames()) {
+        if (!marks.recordFrame(frame) && !boundary.isReached()) {
+          return describeGap(
+              timeMillis,
+              "the group was rolled back, so " + file + " does not continue the backup");
+        }
         if (index.isAfter(frame.getLastPosition().index())) {
           continue;
         }
@@ -233,9 +336,13 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId) {
   }
 
   private List<Path> listFiles(String suffix) throws IOException {
-    Pattern name =
-        Pattern.compile("[0-9]{" + INDEX_DIGIT_COUNT + "}[-0-9]*" + Pattern.quote(suffix));
-    try (Stream<Path> files = Files.list(getDirectory())) {
+    return listChildren(
+        getDirectory(), "[0-9]{" + INDEX_DIGIT_COUNT + "}[-0-9]*" + Pattern.quote(suffix));
+  }
+
+  private static List<Path> listChildren(Path directory, String namePattern) throws IOException {
+    Pattern name = Pattern.compile(namePattern);
+    try (Stream<Path> files = Files.list(directory)) {
       return files
           .filter(file -> name.matcher(file.getFileName().toString()).matches())
           .sorted()

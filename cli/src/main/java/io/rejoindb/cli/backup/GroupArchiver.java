@@ -2,11 +2,19 @@ package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.admin.status.GroupAnalysis;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.EntryQueryResult.Failure;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import java.io.IOException;
@@ -15,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +43,17 @@ final class GroupArchiver {
   private static final Duration AGREED_TIME_POLL_DELAY = Duration.ofMillis(50);
   static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
 
+  /** A backup that the leader at one connection has confirmed to be a prefix of its log. */
+  private record ConfirmedBackup(GroupBackup backup, long connectionId) {}
+
   private final Path backups;
   private final GroupId group;
   private final ArchiveCoverage coverage;
   private final Consumer<String> progress;
+  private final BackupVerifier verifier;
+  private final Supplier<GroupView> groupObserver;
   private volatile @Nullable ArchiveWriter writer;
+  private @Nullable ConfirmedBackup confirmedBackup;
 
   /** The latest backup when the group's clock was last set back. Its time may be wrong. */
   private volatile @Nullable GroupBackup outdatedBackup;
@@ -50,7 +65,15 @@ final class GroupArchiver {
   private long caughtUpNanos = System.nanoTime();
   private long bytesSinceCaughtUp;
 
-  GroupArchiver(Path backups, GroupId group, ArchiveCoverage coverage, Consumer<String> progress) {
+  GroupArchiver(
+      Path backups,
+      GroupId group,
+      ArchiveCoverage coverage,
+      BackupVerifier verifier,
+      Supplier<GroupView> groupObserver,
+      Consumer<String> progress) {
+    this.verifier = verifier;
+    this.groupObserver = groupObserver;
     this.coverage = coverage;
     this.backups = backups;
     this.group = group;
@@ -77,6 +100,15 @@ final class GroupArchiver {
         && !Objects.equals(backup, outdatedBackup);
   }
 
+  /** As {@link ArchiveWriter#verifyFiles}, for this group's part of {@code manifest}. */
+  void verifyFiles(BackupManifest manifest) throws IOException {
+    ArchiveWriter current = writer;
+    GroupBackup backup = findBackup(manifest);
+    if (current != null && backup != null) {
+      current.verifyFiles(backup);
+    }
+  }
+
   /**
    * Archives one reply, and returns the delay before the next request, which may be negative.
    *
@@ -85,16 +117,24 @@ final class GroupArchiver {
   Duration archiveReply(LogClient log, ClusterLayout layout, @Nullable BackupManifest manifest)
       throws IOException {
     GroupBackup latestBackup = findBackup(manifest);
-    ArchiveWriter current = writer;
+    ArchiveWriter current = writer == null ? null : writer.restartIfDamaged();
+    writer = current;
+    boolean isBackupAhead =
+        current != null
+            && current.continuesBackup(latestBackup)
+            && !current.tryJoinBackup(requireNonNull(latestBackup));
     ArchiveRequest request = current == null ? ArchiveRequest.PROBE : current.createNextRequest();
     long requestNanos = System.nanoTime();
-    ArchiveReply reply = log.fetchReply(request);
+    ArchiveReply reply = fetchReply(log, request);
+    if (isBackupAhead && reply != null && reply.logEnd() == null) {
+      reply = confirmBackup(log, requireNonNull(latestBackup), reply);
+    }
     if (reply == null) {
       reportState("waiting for a leader");
       return MAX_POLL_DELAY;
     }
     if (reply.logEnd() != null) {
-      return replaceWriter(request, reply.logEnd(), latestBackup);
+      return replaceWriter(request, reply, manifest);
     }
     long coveredMillis = resolveClockDisagreement(reply.coveredMillis(), requestNanos);
     bytesSinceCaughtUp +=
@@ -133,6 +173,38 @@ final class GroupArchiver {
     return delay.compareTo(MAX_POLL_DELAY) < 0 ? delay : MAX_POLL_DELAY;
   }
 
+  /** A group that was rolled back to a build without marks rejects a request that has one. */
+  private @Nullable ArchiveReply fetchReply(LogClient log, ArchiveRequest request) {
+    ArchiveReply reply = log.fetchReply(request);
+    return reply == null && request.mark().isPresent() && lacksMarks()
+        ? log.fetchReply(ArchiveRequest.PROBE)
+        : reply;
+  }
+
+  private boolean lacksMarks() {
+    GroupStatus status = GroupAnalysis.analyze(groupObserver.get());
+    return status.hasLeader()
+        && (status.format() == null || !status.format().isAtLeast(GroupFormat.ENTRY_MARKS));
+  }
+
+  /**
+   * Returns {@code reply} if the log continues {@code backup}, and otherwise the leader's refusal,
+   * or null without a leader. A rollback may have removed entries that only the backup has.
+   */
+  private @Nullable ArchiveReply confirmBackup(
+      LogClient log, GroupBackup backup, ArchiveReply reply) {
+    ConfirmedBackup expected = new ConfirmedBackup(backup, log.getConnectionId());
+    if (expected.equals(confirmedBackup)) {
+      return reply;
+    }
+    ArchiveReply confirmation = fetchReply(log, backup.createNextRequest());
+    if (confirmation == null || confirmation.failure() == Failure.OTHER_HISTORY) {
+      return confirmation;
+    }
+    confirmedBackup = expected;
+    return reply;
+  }
+
   private String describeBackup(
       @Nullable BackupManifest manifest, ClusterLayout layout, long coveredMillis) {
     if (manifest != null && manifest.layout().getGroupIdLimit() > layout.getGroupIdLimit()) {
@@ -146,6 +218,9 @@ final class GroupArchiver {
     if (latestBackup == null || !continuesBackup(latestBackup)) {
       usableBackup = null;
       return "waiting for a backup";
+    }
+    if (verifier.isFirstPassPending()) {
+      return "verifying the backup";
     }
     if (latestBackup.timeMillis() <= coveredMillis + AgreedTime.TOLERANCE_MILLIS) {
       usableBackup = latestBackup;
@@ -181,24 +256,43 @@ final class GroupArchiver {
   }
 
   private Duration replaceWriter(
-      ArchiveRequest refused, ArchiveRequest logEnd, @Nullable GroupBackup latestBackup)
+      ArchiveRequest refused, ArchiveReply refusal, @Nullable BackupManifest manifest)
       throws IOException {
-    GroupArchive archive = new GroupArchive(backups, group, logEnd.historyId());
+    GroupBackup latestBackup = findBackup(manifest);
+    ArchiveRequest logEnd = requireNonNull(refusal.logEnd());
+    GroupArchive archive = GroupArchive.findLatestBranch(backups, group, logEnd.historyId());
     if (!logEnd.historyId().equals(refused.historyId())) {
       if (hasStarted()) {
         reportState("GAP: it has a new history");
       }
-      writer = ArchiveWriter.resumeArchive(archive, latestBackup, logEnd.after());
-    } else if (logEnd.after().index().isAfter(refused.after().index())) {
+      boolean isAddedGroup =
+          manifest != null && group.value() >= manifest.layout().getGroupIdLimit();
+      writer =
+          ArchiveWriter.resumeArchive(
+              archive,
+              latestBackup,
+              isAddedGroup && isInitialHistory(archive) ? LogPosition.ZERO : logEnd.after());
+    } else if (refusal.failure() != Failure.OTHER_HISTORY) {
       reportState("GAP: its log no longer continues index " + refused.after().index());
       writer =
           ArchiveWriter.startArchive(
               archive, refused.after().index(), latestBackup, logEnd.after());
     } else {
-      reportState("GAP: its log was rolled back to before index " + refused.after().index());
+      reportState("GAP: its log was rolled back");
+      writer =
+          ArchiveWriter.startArchive(
+              archive.createNextBranch(), LogIndex.ZERO, null, logEnd.after());
       return MAX_POLL_DELAY;
     }
     return Duration.ZERO;
+  }
+
+  /** The log of a later history lacks the writes that a forced recovery has lost. */
+  private boolean isInitialHistory(GroupArchive archive) {
+    History initialHistory = History.createInitial(archive.historyId());
+    return archive.branch() == 0
+        && groupObserver.get().getResponders().stream()
+            .anyMatch(responder -> initialHistory.equals(responder.report().history()));
   }
 
   private void reportState(String state) {

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -40,9 +41,11 @@ record GroupCopy(
   /**
    * Copies and verifies {@code image}, linking the files that the previous backup has.
    *
+   * @param archiveBranch the latest {@link GroupArchive#branch} before {@code image} was created
    * @param onTransfer receives the byte count of each chunk
    */
-  GroupBackup copyImage(ImageSource image, MemberName source, LongConsumer onTransfer)
+  GroupBackup copyImage(
+      ImageSource image, MemberName source, long archiveBranch, LongConsumer onTransfer)
       throws IOException {
     long startMillis = System.currentTimeMillis();
     LocalDisk disk = repository.getDisk();
@@ -75,6 +78,9 @@ record GroupCopy(
         source,
         image.getManifest().historyId(),
         position,
+        LoggedState.readMark(disk, directory),
+        archiveBranch,
+        VersionEpochs.readEpoch(disk, directory),
         Math.max(startMillis, LoggedState.readClockMillis(disk, directory)),
         requireNonNullElse(
             LoggedState.findOwnership(disk, directory), SlotOwnership.createInitial(initialSlots)),

@@ -22,6 +22,7 @@ final class LogClient implements AutoCloseable {
   private final PeerClient peers;
   private final Supplier<Map<MemberName, Address>> members;
   private @Nullable FrameConnection connection;
+  private long closeCount;
 
   LogClient(PeerClient peers, Supplier<Map<MemberName, Address>> members) {
     this.peers = peers;
@@ -60,6 +61,11 @@ final class LogClient implements AutoCloseable {
     return reply;
   }
 
+  /** Returns a number that changes with the connection, and so after a restart of the leader. */
+  long getConnectionId() {
+    return closeCount;
+  }
+
   private @Nullable ArchiveReply tryConnection(ArchiveRequest request) {
     ArchiveReply reply;
     try {
@@ -79,6 +85,7 @@ final class LogClient implements AutoCloseable {
     if (connection != null) {
       connection.close();
       connection = null;
+      closeCount++;
     }
   }
 }

@@ -39,6 +39,7 @@ public final class MemberRestore {
    * @param backupStartedAt tells the backup from any other of its name
    * @param ownershipRevisions that of each group at the point, by its id; null in the file of an
    *     earlier release
+   * @param highestEpoch as from {@link RestorePoint#findHighestEpoch}; 0 in such a file
    */
   private record Plan(
       int format,
@@ -46,7 +47,8 @@ public final class MemberRestore {
       String backupName,
       Instant backupStartedAt,
       @Nullable Instant time,
-      @Nullable Map<Integer, Long> ownershipRevisions) {
+      @Nullable Map<Integer, Long> ownershipRevisions,
+      int highestEpoch) {
     Plan {
       if (format != FORMAT) {
         throw new IllegalArgumentException(
@@ -70,7 +72,8 @@ public final class MemberRestore {
             point.backupName(),
             point.manifest().startedAt(),
             point.time(),
-            ownershipRevisions);
+            ownershipRevisions,
+            point.findHighestEpoch());
     TextFiles.createFile(
         config.getFile().resolveSibling(FILE_NAME),
         Json.formatIndented(plan) + "\n",
@@ -93,20 +96,21 @@ public final class MemberRestore {
             .orElseThrow(() ->
                 new ConfigException(
                     "--name " + name + " is no data member; a witness starts on an empty volume"));
-    RestorePoint point = readPlan(config, backups, group);
+    Plan plan = readPlan(config);
+    RestorePoint point = selectPoint(plan, config, backups, group);
     try (Stream<Path> files = Files.list(Files.createDirectories(volume))) {
       if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
         throw new AdminException(volume + " is not empty; restore never overwrites");
       }
     }
     checkGroupIsStopped(config, group);
-    VolumeRestore.restoreVolumes(point, config, group, Map.of(name, volume), workDirectory);
+    VolumeRestore.restoreVolumes(
+        point, plan.highestEpoch(), config, group, Map.of(name, volume), workDirectory);
     TextFiles.syncDirectory(volume.toRealPath().resolve(".."));
     return point;
   }
 
-  private static RestorePoint readPlan(ClusterConfig config, Path backups, GroupId group)
-      throws IOException {
+  private static Plan readPlan(ClusterConfig config) {
     Path file = config.getFile().resolveSibling(FILE_NAME);
     Plan plan;
     try {
@@ -117,6 +121,11 @@ public final class MemberRestore {
     if (!config.getClusterId().equals(plan.clusterId())) {
       throw new ConfigException(file + " belongs to cluster " + plan.clusterId());
     }
+    return plan;
+  }
+
+  private static RestorePoint selectPoint(
+      Plan plan, ClusterConfig config, Path backups, GroupId group) throws IOException {
     boolean isOneBackup = Files.exists(backups.resolve(BackupManifest.FILE_NAME));
     RestorePoint point =
         RestorePoint.select(
@@ -124,7 +133,10 @@ public final class MemberRestore {
     if (!point.manifest().startedAt().equals(plan.backupStartedAt())) {
       throw new ConfigException(
           "%s names the backup of %s, not that of %s"
-              .formatted(file, plan.backupStartedAt(), point.manifest().startedAt()));
+              .formatted(
+                  config.getFile().resolveSibling(FILE_NAME),
+                  plan.backupStartedAt(),
+                  point.manifest().startedAt()));
     }
     if (plan.time() != null) {
       checkOwnership(plan, point, group);

@@ -11,8 +11,8 @@ import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ public record RestorePoint(
                 ? repository.readManifest(name)
                 : repository.tryReadManifest(name, damage -> damages.append("; ").append(damage));
         if (manifest != null && (time == null || manifest.isUsableAt(time))) {
-          return new RestorePoint(backups, name, manifest, time);
+          return new RestorePoint(backups, name, manifest, time).withAddedGroups();
         }
       }
     }
@@ -65,6 +66,24 @@ public record RestorePoint(
             + " holds no complete backup"
             + (time == null ? "" : " from before " + time)
             + damages);
+  }
+
+  /** Includes the groups that were added after the backup, and own slots at the time. */
+  private RestorePoint withAddedGroups() throws IOException {
+    if (time == null) {
+      return this;
+    }
+    RestorePoint point = this;
+    for (GroupArchive archive :
+        GroupArchive.listArchivesFromCreation(backups, manifest.layout().getGroupIdLimit())) {
+      if (point.manifest.findGroup(archive.group()).isEmpty()) {
+        RestorePoint extended =
+            new RestorePoint(backups, backupName, point.manifest.withAddedGroup(archive), time);
+        point =
+            extended.readOwnership(archive.group()).getOwnedSlots().isEmpty() ? point : extended;
+      }
+    }
+    return point;
   }
 
   /**
@@ -150,7 +169,7 @@ public record RestorePoint(
   }
 
   GroupArchive getArchive(GroupId group) {
-    return new GroupArchive(backups, group, getBackup(group).historyId());
+    return getBackup(group).getArchive(backups);
   }
 
   public GroupBackup getBackup(GroupId group) {
@@ -172,7 +191,7 @@ public record RestorePoint(
    * another clock than the group's, or null if there is none.
    */
   @Nullable LogIndex findLaterIndex(GroupId group) throws IOException {
-    HistoryId historyId = getBackup(group).historyId();
+    GroupArchive archive = getArchive(group);
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       for (String name : repository.listNames()) {
         BackupManifest later =
@@ -180,13 +199,51 @@ public record RestorePoint(
         if (later != null && later.startedAt().isAfter(requireNonNull(time))) {
           return later
               .findGroup(group)
-              .filter(backup -> backup.historyId().equals(historyId))
+              .filter(backup -> backup.getArchive(backups).equals(archive))
               .map(backup -> backup.position().index())
               .orElse(null);
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the highest epoch of versions in this backup and the later ones. A move carries the
+   * versions of one group into another, so the lost writes of any group can have that epoch.
+   */
+  int findHighestEpoch() throws IOException {
+    int epoch = 0;
+    try (BackupRepository repository = BackupRepository.openForReading(backups)) {
+      List<String> names =
+          Stream.concat(
+                  Stream.of(backupName),
+                  repository.listNames().stream().filter(name -> name.compareTo(backupName) > 0))
+              .toList();
+      for (String name : names) {
+        BackupManifest candidate = repository.tryReadManifest(name, _ -> {});
+        if (candidate != null && candidate.clusterId().equals(manifest.clusterId())) {
+          for (GroupBackup backup : candidate.groups()) {
+            epoch = Math.max(epoch, readEpoch(repository, name, backup));
+          }
+        }
+      }
+    }
+    return epoch;
+  }
+
+  /** Returns 0 if neither the manifest nor an intact checkpoint has it. */
+  private static int readEpoch(BackupRepository repository, String name, GroupBackup backup) {
+    try {
+      if (backup.versionEpoch() != null) {
+        return backup.versionEpoch();
+      }
+      repository.verifyFileSizes(name, backup);
+      return VersionEpochs.readEpoch(
+          repository.getDisk(), BackupRepository.getGroupDirectory(name, backup.group()));
+    } catch (AdminException | IOException _) {
+      return 0;
+    }
   }
 
   /** Returns the changes of one group's ownership between the backup and the time, in order. */

@@ -8,9 +8,11 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.RecordScanner;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
@@ -57,7 +59,9 @@ public final class RestoredStore implements AutoCloseable {
       throws IOException {
     GroupBackup backup = point.getBackup(group);
     try (BackupRepository repository = BackupRepository.openForReading(point.backups())) {
-      repository.verifyGroup(point.backupName(), backup);
+      if (!backup.position().equals(LogPosition.ZERO)) {
+        repository.verifyGroup(point.backupName(), backup);
+      }
     }
     RestoredStore restored =
         new RestoredStore(Files.createTempDirectory(workDirectory, "rejoindb-restore."));
@@ -164,7 +168,8 @@ public final class RestoredStore implements AutoCloseable {
     gap =
         time == null
             ? null
-            : archive.replayEntries(store, time.toEpochMilli(), point.findLaterIndex(group));
+            : archive.replayEntries(
+                store, readMark(), time.toEpochMilli(), point.findLaterIndex(group));
     try (RowSnapshot snapshot = openSnapshot()) {
       ownedSlots =
           OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
@@ -178,6 +183,12 @@ public final class RestoredStore implements AutoCloseable {
     if (!ownedSlots.equals(expectedSlots)) {
       throw new AdminException(
           archive.getDirectory() + " lacks an ownership file for a change in its log");
+    }
+  }
+
+  private EntryMark readMark() {
+    try (RowSnapshot snapshot = openSnapshot()) {
+      return Timeline.readLastMark(snapshot);
     }
   }
 

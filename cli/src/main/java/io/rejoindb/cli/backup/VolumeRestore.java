@@ -53,9 +53,12 @@ final class VolumeRestore {
   /**
    * Creates the volumes of some members of {@code group} in {@code directories}, which must be
    * empty.
+   *
+   * @param highestEpoch as from {@link RestorePoint#findHighestEpoch}
    */
   static void restoreVolumes(
       RestorePoint point,
+      int highestEpoch,
       ClusterConfig config,
       GroupId group,
       Map<MemberName, Path> directories,
@@ -77,8 +80,10 @@ final class VolumeRestore {
       LogPosition base = store.writeCheckpoint(CHECKPOINT_DIRECTORY);
       LogPosition position = new LogPosition(base.term().next(), base.index().next());
       MembershipEntry membership = new MembershipEntry(position, new Membership(seats));
-      // The original has issued further versions of the checkpoint's epoch, so this takes the next.
-      int epoch = VersionEpochs.readEpoch(store.getDisk(), CHECKPOINT_DIRECTORY) + 1;
+      // The original has issued further versions of these epochs, so this takes the next.
+      int epoch =
+          Math.max(highestEpoch, VersionEpochs.readEpoch(store.getDisk(), CHECKPOINT_DIRECTORY))
+              + 1;
       History history = History.createRestored(epoch, ids);
       DurableState state = DurableState.EMPTY.withHistory(history).withVote(position.term(), null);
       for (Map.Entry<MemberName, Path> member : directories.entrySet()) {

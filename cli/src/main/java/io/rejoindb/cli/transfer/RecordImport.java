@@ -12,10 +12,12 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /** Validates files of JSON lines, then writes their records to a live cluster. */
 public final class RecordImport {
@@ -105,6 +110,9 @@ public final class RecordImport {
     Path progressFile = getProgressFile(input);
     int doneLineCount = Math.clamp(readProgress(progressFile), 0, Integer.MAX_VALUE - 1);
     BitSet missingLines = findMissingLines(input.file(), doneLineCount);
+    if (options.overwrites()) {
+      clearReplacedLines(input.file(), missingLines);
+    }
     options
         .progress()
         .accept(
@@ -114,26 +122,72 @@ public final class RecordImport {
                     : ", and %d earlier records whose keys no longer exist"
                         .formatted(missingLines.cardinality())));
     RecordWriter writer = new RecordWriter(client, options);
+    // A client may create a missing key at any time, and a finished line must not replace that.
+    RecordWriter missingWriter = new RecordWriter(client, options.withoutOverwriting());
     try (RecordParser parser = new RecordParser(input.file())) {
-      long saveNanos = System.nanoTime();
-      boolean skipsRecord = false;
-      for (Change.Write part; (part = parser.readPart()) != null; ) {
-        if (part.baseKey() == null) {
-          skipsRecord =
-              parser.getLineNumber() <= doneLineCount
-                  && !missingLines.get((int) parser.getLineNumber());
+      Change.Write part = parser.readPart();
+      for (boolean isMissing = false;
+          part != null && parser.getLineNumber() <= doneLineCount;
+          part = parser.readPart()) {
+        isMissing =
+            part.baseKey() == null ? missingLines.get((int) parser.getLineNumber()) : isMissing;
+        if (isMissing) {
+          missingWriter.addPart(part);
         }
-        if (skipsRecord) {
-          continue;
-        }
-        // A missing record moves the progress back, because a later line may replace its value.
+      }
+      WriteCounts missingCounts = missingWriter.flush();
+      for (long saveNanos = System.nanoTime(); part != null; part = parser.readPart()) {
         if (part.baseKey() == null && System.nanoTime() - saveNanos >= 0) {
           var _ = saveProgress(writer, progressFile, parser.getLineNumber() - 1);
           saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
         }
         writer.addPart(part);
       }
-      return saveProgress(writer, progressFile, parser.getLineNumber());
+      return WriteCounts.sum(
+          List.of(missingCounts, saveProgress(writer, progressFile, parser.getLineNumber())));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Keeps only the last of {@code lines} for each key. Otherwise an interruption could leave an
+   * earlier value, which the next run would keep.
+   */
+  private static void clearReplacedLines(Path file, BitSet lines) {
+    // Only the keys whose hashes collide are kept in memory.
+    LongStream.Builder hashes = LongStream.builder();
+    visitKeys(
+        file, lines, (key, line) -> hashes.add((long) computeHash(key) << Integer.SIZE | line));
+    long[] sortedHashes = hashes.build().sorted().toArray();
+    BitSet collidingLines = new BitSet();
+    for (int index = 1; index < sortedHashes.length; index++) {
+      if (sortedHashes[index - 1] >> Integer.SIZE == sortedHashes[index] >> Integer.SIZE) {
+        collidingLines.set((int) sortedHashes[index - 1]);
+        collidingLines.set((int) sortedHashes[index]);
+      }
+    }
+    Map<ByteBuffer, Integer> lastLineByKey = new HashMap<>();
+    visitKeys(file, collidingLines, (key, line) -> lastLineByKey.put(ByteBuffer.wrap(key), line));
+    lines.andNot(collidingLines);
+    lastLineByKey.values().forEach(lines::set);
+  }
+
+  private static int computeHash(byte[] key) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key);
+    return (int) checksum.getValue();
+  }
+
+  /** Passes the key and the line number of each record that starts at one of {@code lines}. */
+  private static void visitKeys(Path file, BitSet lines, ObjIntConsumer<byte[]> visitor) {
+    try (RecordParser parser = new RecordParser(file)) {
+      for (Change.Write part;
+          (part = parser.readPart()) != null && parser.getLineNumber() < lines.length(); ) {
+        if (part.baseKey() == null && lines.get((int) parser.getLineNumber())) {
+          visitor.accept(part.key(), (int) parser.getLineNumber());
+        }
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -146,22 +200,18 @@ public final class RecordImport {
   private BitSet findMissingLines(Path file, int lineCount) {
     BitSet missingLines = new BitSet();
     Queue<PendingCheck> checks = new ArrayDeque<>();
-    try (RecordParser parser = new RecordParser(file)) {
-      for (Change.Write part;
-          (part = parser.readPart()) != null && parser.getLineNumber() <= lineCount; ) {
-        if (part.baseKey() == null) {
+    BitSet doneLines = new BitSet();
+    doneLines.set(1, lineCount + 1);
+    visitKeys(
+        file,
+        doneLines,
+        (key, line) -> {
           checks.add(
-              new PendingCheck(
-                  (int) parser.getLineNumber(),
-                  client.submit(Command.read("EXISTS".getBytes(UTF_8), part.key()))));
-        }
-        if (checks.size() == MAX_PENDING_CHECK_COUNT) {
-          finishCheck(checks.remove(), missingLines);
-        }
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+              new PendingCheck(line, client.submit(Command.read("EXISTS".getBytes(UTF_8), key))));
+          if (checks.size() == MAX_PENDING_CHECK_COUNT) {
+            finishCheck(checks.remove(), missingLines);
+          }
+        });
     checks.forEach(check -> finishCheck(check, missingLines));
     return missingLines;
   }

@@ -53,7 +53,11 @@ public final class RecordWriter {
    *     recordsPerSecond}
    */
   public record Options(
-      boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {}
+      boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {
+    Options withoutOverwriting() {
+      return new Options(false, recordsPerSecond, parallelism, progress);
+    }
+  }
 
   private record PendingCall(
       CompletableFuture<Reply> reply,

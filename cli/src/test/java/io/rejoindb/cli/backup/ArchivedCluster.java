@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.cli.backup.BackupManifest.BackupFile;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -23,10 +25,13 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.keyspace.VersionEpochs;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.records.store.RowOverlay;
 import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.image.ImageFile;
@@ -112,7 +117,10 @@ final class ArchivedCluster implements AutoCloseable {
     final GroupArchive archive;
     private final GroupId id;
     private final History history = History.createInitial(HistoryId.draw(new Random()));
-    private final RocksStateStore store;
+    private RocksStateStore store;
+    private final List<LogEntry> archivedEntries = new ArrayList<>();
+    private long writerId;
+    private History versionHistory = history;
     private final List<LogEntry> unarchivedEntries = new ArrayList<>();
     private SlotOwnership ownership;
     private LogPosition position = LogPosition.ZERO;
@@ -121,15 +129,11 @@ final class ArchivedCluster implements AutoCloseable {
 
     private Group(Path backups, GroupId id) throws IOException {
       this.id = id;
-      archive = new GroupArchive(backups, id, history.id());
+      archive = new GroupArchive(backups, id, history.id(), 0);
       ownership = SlotOwnership.createInitial(layout.getInitialSlots(id));
-      repository.getDisk().createDirectory("store-" + id);
-      store =
-          (RocksStateStore)
-              RocksStoreFactory.createOffline().open(repository.getDisk(), "store-" + id);
-      commitEntry(0, _ -> {});
-      unarchivedEntries.clear();
+      store = createStore();
       writer = ArchiveWriter.resumeArchive(archive, null, position);
+      commitEntry(0, _ -> {});
     }
 
     /** Commits a write whose logged clock is {@code seconds}. */
@@ -147,8 +151,41 @@ final class ArchivedCluster implements AutoCloseable {
         long coveredMillis = toInstant(seconds).toEpochMilli();
         writer.appendReply(
             new ArchiveReply(null, List.copyOf(unarchivedEntries), coveredMillis, null));
+        archivedEntries.addAll(unarchivedEntries);
         unarchivedEntries.clear();
       }
+      return this;
+    }
+
+    /** Commits the empty entry with which a leader starts its term. */
+    Group commitEmptyEntry() throws IOException {
+      commitPayload(new byte[0]);
+      return this;
+    }
+
+    ArchiveRequest createNextRequest() {
+      return writer.createNextRequest();
+    }
+
+    /** Makes later entries have marks of {@code newWriterId}. */
+    Group setWriterId(long newWriterId) {
+      writerId = newWriterId;
+      return this;
+    }
+
+    /** Makes later entries have the versions of {@code epoch}, as a move from there does. */
+    Group enterEpoch(int epoch) {
+      versionHistory = history.advanceToEpoch(epoch, new Random(1));
+      return this;
+    }
+
+    /** Loses the entries that are not archived, and reuses their positions. */
+    Group rollBackToArchive() throws IOException {
+      store.close();
+      store = createStore();
+      store.apply(archivedEntries);
+      unarchivedEntries.clear();
+      position = archivedEntries.getLast().position();
       return this;
     }
 
@@ -177,17 +214,36 @@ final class ArchivedCluster implements AutoCloseable {
       archiveAt(seconds);
     }
 
+    private RocksStateStore createStore() throws IOException {
+      String directory = "store-" + UUID.randomUUID();
+      repository.getDisk().createDirectory(directory);
+      return (RocksStateStore)
+          RocksStoreFactory.createOffline().open(repository.getDisk(), directory);
+    }
+
     private void commitEntry(double seconds, Consumer<KeyspaceWriter> change) throws IOException {
       var keyspace =
-          new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
+          new KeyspaceWriter(
+              new RowOverlay(store.getLatestRows()), versionHistory, TokenPolicy.DEFAULT);
       // The logged clock goes back only once the writer knows that no key has expired.
       var _ = keyspace.findExpiredKeys(START_TIME.plus(Duration.ofDays(1)).toEpochMilli());
       long reachedMillis = toInstant(seconds).toEpochMilli();
       AgreedTime time = new AgreedTime(reachedMillis, reachedMillis + disagreement.toMillis());
       assertThat(keyspace.beginEntry(time, 0)).isTrue();
+      if (writerId != 0) {
+        keyspace.setWriterId(writerId);
+        keyspace.updateGroupState(
+            new GroupState(
+                GroupFormat.ENTRY_MARKS,
+                new GroupSettings(layout.getDimensions(), layout.getInitialSlots(id), 60_000)));
+      }
       change.accept(keyspace);
+      commitPayload(keyspace.sealEntry());
+    }
+
+    private void commitPayload(byte[] payload) throws IOException {
       position = new LogPosition(new Term(1), new LogIndex(position.index().value() + 1));
-      LogEntry entry = new DataEntry(position, keyspace.sealEntry());
+      LogEntry entry = new DataEntry(position, payload);
       store.apply(List.of(entry));
       unarchivedEntries.add(entry);
     }
@@ -203,7 +259,17 @@ final class ArchivedCluster implements AutoCloseable {
       }
       long timeMillis = toInstant(seconds).toEpochMilli();
       return new GroupBackup(
-          id, layout.getMemberName(id, 0), history.id(), position, timeMillis, ownership, 0, files);
+          id,
+          layout.getMemberName(id, 0),
+          history.id(),
+          position,
+          null,
+          0,
+          VersionEpochs.readEpoch(disk, directory),
+          timeMillis,
+          ownership,
+          0,
+          files);
     }
   }
 }

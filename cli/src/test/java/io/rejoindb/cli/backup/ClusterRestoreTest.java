@@ -143,7 +143,17 @@ class ClusterRestoreTest {
       HistoryId historyId = new HistoryId(UUID.randomUUID());
       GroupBackup group =
           new GroupBackup(
-              GROUP, LAYOUT.getMemberName(GROUP, 0), historyId, POSITION, 0, null, 0, files);
+              GROUP,
+              LAYOUT.getMemberName(GROUP, 0),
+              historyId,
+              POSITION,
+              null,
+              0,
+              null,
+              0,
+              null,
+              0,
+              files);
       ClusterId clusterId = new ClusterId(UUID.randomUUID());
       repository.commitPartial(
           new BackupManifest(

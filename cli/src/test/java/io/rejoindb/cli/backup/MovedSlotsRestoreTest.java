@@ -12,6 +12,11 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.VolumeInspector;
+import io.rejoindb.storage.VolumeReport;
+import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores single groups, while slots move from group 0 to the added group 2. */
@@ -118,9 +125,6 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay needs a backup of each group",
-      withExceptions = AdminException.class)
   void aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup() throws IOException {
     ArchivedCluster.Group added = cluster.addGroup();
     cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), added, 5, 5);
@@ -128,6 +132,23 @@ class MovedSlotsRestoreTest {
     archiveAllGroups(10);
 
     assertThat(exportGroups(7)).contains("{b}later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void aRestoredGroupStartsAboveTheEpochOfAnotherGroup(int backupSeconds) throws IOException {
+    cluster.getGroup(1).enterEpoch(2).writeKey("{a}recovered", backupSeconds);
+    cluster.createBackup(backupSeconds);
+    archiveAllGroups(10);
+
+    try (PortRange unusedPorts = PortRange.reserve(64);
+        LocalDisk disk =
+            LocalDisk.lock(restoreVolume(restoreConfig(unusedPorts.getBasePort()), backups))) {
+      VolumeReport report =
+          VolumeInspector.inspectVolume(
+              disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+      assertThat(report.states().get(new GroupId(2)).history().epoch()).isEqualTo(3);
+    }
   }
 
   private ClusterConfig restoreConfig(int basePort) throws IOException {

@@ -48,6 +48,10 @@ public final class Decoder {
     return protocol.isAtLeast(version);
   }
 
+  public boolean hasRemainingBytes() {
+    return buffer.hasRemaining();
+  }
+
   /** Reads an unsigned byte. */
   public int readByte() {
     return Byte.toUnsignedInt(buffer.get());

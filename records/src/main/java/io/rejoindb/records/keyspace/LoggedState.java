@@ -38,6 +38,17 @@ public final class LoggedState {
         .upperBoundMillis;
   }
 
+  /** Returns {@link EntryMark#NONE} unless {@code entry} is a data entry with a mark. */
+  public static EntryMark readMark(LogEntry entry) {
+    return KeyspaceMetadata.decode(EntryPayload.findValue(entry, RowKeys.METADATA)).mark;
+  }
+
+  /** Returns the mark of the last data entry of the checkpoint in {@code directory}. */
+  public static EntryMark readMark(LocalDisk disk, String directory) throws IOException {
+    return KeyspaceMetadata.decode(RocksStoreFactory.readRow(disk, directory, RowKeys.METADATA))
+        .mark;
+  }
+
   /** Returns the ownership after {@code entry}, or null if it does not change it. */
   public static @Nullable SlotOwnership findOwnership(LogEntry entry) {
     return decodeOwnership(EntryPayload.findValue(entry, OwnershipRows.CONTENT_KEY));

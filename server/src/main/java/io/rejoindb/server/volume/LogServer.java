@@ -1,5 +1,7 @@
 package io.rejoindb.server.volume;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
@@ -12,6 +14,9 @@ import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.EntryMark;
+import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.time.Duration;
@@ -63,10 +68,47 @@ public record LogServer(NodeHandle node, GroupId group) {
   private ArchiveReply computeReply(ArchiveRequest request, long maxBytes) {
     ServingSession session = node.getView(group).session();
     long timeMillis = ArchiveReply.computeCoveredMillis(node.getGroupClock().findTime());
+    Timeline earlierTimeline = findTimeline();
     LogIndex readIndex = session == null ? null : confirmLeadership(session).orElse(null);
-    if (session == null || readIndex == null) {
+    Timeline timeline = findTimeline();
+    if (session == null || readIndex == null || earlierTimeline == null || timeline == null) {
       return ArchiveReply.UNAVAILABLE;
     }
+    if (!timeline.contains(request.mark())) {
+      return describeFailure(session, Failure.OTHER_HISTORY);
+    }
+    ArchiveReply reply = readEntries(session, request, readIndex, timeMillis, maxBytes);
+    return skipsMark(request.mark(), reply, earlierTimeline.last())
+        ? describeFailure(session, Failure.OTHER_HISTORY)
+        : reply;
+  }
+
+  private @Nullable Timeline findTimeline() {
+    return requireNonNull(node.findRecordService()).getRequestService().findTimeline();
+  }
+
+  /**
+   * Returns whether the log has a data entry between {@code mark} and {@code reply}. After a
+   * rollback, one can have the index of a membership entry that the archiver has passed.
+   *
+   * @param committedMark one that was committed before the read index of {@code reply}
+   */
+  private static boolean skipsMark(EntryMark mark, ArchiveReply reply, EntryMark committedMark) {
+    return mark.isPresent()
+        && reply.entries().stream()
+            .map(LoggedState::readMark)
+            .filter(EntryMark::isPresent)
+            .findFirst()
+            .map(next -> next.number() != mark.number() + 1)
+            .orElse(reply.coveredMillis() != 0 && committedMark.number() > mark.number());
+  }
+
+  private ArchiveReply readEntries(
+      ServingSession session,
+      ArchiveRequest request,
+      LogIndex readIndex,
+      long timeMillis,
+      long maxBytes) {
     List<LogEntry> entries = new ArrayList<>();
     LogPosition position = request.after();
     do {

@@ -1,0 +1,20 @@
+# After a rollback of all volumes, `--time` mixed the lost log with the new one
+
+**Found by** reading, after [the same mistake in watermarks](watermark-passed-by-other-writers.md), and reproduced on real processes. An independent test of the operator's tools found it too.
+
+**Symptom.** A group lost 50 writes when all its volumes returned to copies, and took 50 or 200 new ones. `export --time` exited with 0, with the 50 lost keys and without the first 50 new ones.
+It did so with the archiver running, with the archiver stopped, and with only a backup from before the rollback. A linked backup was exact, because it compares the files' contents.
+
+**Cause.** The archiver and the replay identified an entry by history, term and index, and the restored group reuses all three. An archiver that saw the shorter log only waited for it to grow.
+
+**Fix.** A request for entries has the mark of the last archived data entry. The leader checks it against its timeline, and that no data entry lies between it and the reply.
+The archiver also has a backup that is ahead of the archive confirmed. After a refusal it starts a branch, which is a new directory, and takes a backup. A manifest names the branch that was the latest
+when the copy started, so no other can continue it. A replay checks the marks again.
+The first version forgot the mark at a new leader's empty entry, and so took an election for a rollback; `writesThatAForcedRecoveryLostAreRestored` showed that.
+A check of the next entry alone was rejected, because an idle group has none. So was choosing the branch by time, which would depend on the archiver's clock.
+
+**Cost.** 16 more bytes in a request, only in group format 5; `mark` and `archive_branch` in a manifest. Earlier builds restore such a backup, but refuse its later times. Speed was not measured.
+
+**Limit.** Entries before format 5 have no mark. There, the archiver detects a rollback only while the log is shorter than the archive, or if the terms differ.
+
+**Tests.** `RestoreCompletenessTest.aRollbackOfAllVolumesDoesNotMixTwoLogs` and `MarkSequenceTest`.
