@@ -10,7 +10,6 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.server.gossip.Topology;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopologyReplies {
   private static final int NODE_ID_LENGTH = 20;
-
-  /** By then a former leader has answered every request, so a client may close its connection. */
-  private static final Duration OMISSION_START = Duration.ofSeconds(2);
-
-  /** Lettuce reloads the topology at each attempt to reconnect, which is at least every 30 s. */
-  private static final Duration OMISSION_END = Duration.ofSeconds(60);
 
   private static final long MAX_REPLY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -70,6 +63,7 @@ final class TopologyReplies {
   }
 
   Reply getNodes() {
+    topology.getFormerLeaders().recordRequest();
     return nodes.getReply();
   }
 
@@ -183,10 +177,7 @@ final class TopologyReplies {
 
   private boolean hasRecentlyLed(MemberAddress member) {
     return !member.name().equals(topology.getSelf().name())
-        && topology
-            .findTimeSinceLeading(member.name())
-            .filter(time -> time.compareTo(OMISSION_START) > 0 && time.compareTo(OMISSION_END) < 0)
-            .isPresent();
+        && topology.getFormerLeaders().isOmitted(member.name());
   }
 
   private static Stream<Reply> getSlotBounds(SlotRange range) {

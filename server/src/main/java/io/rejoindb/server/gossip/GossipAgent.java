@@ -174,6 +174,12 @@ public final class GossipAgent implements OutsideWatermarks {
       fallbackLinks.openLinks();
     }
     updateNeighbors();
+    topology
+        .getFormerLeaders()
+        .probeLeaders(
+            host,
+            name ->
+                topology.findAddress(name).filter(_ -> !name.equals(topology.getSelf().name())));
     memberNameStore.saveChanges();
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {

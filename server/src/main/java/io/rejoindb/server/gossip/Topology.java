@@ -11,7 +11,6 @@ import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -37,7 +36,7 @@ public final class Topology {
   private final GroupId ownGroup;
   private final MemberDirectory configuredAddresses;
 
-  private final Map<MemberName, Long> replacementNanosByLeader = new ConcurrentHashMap<>();
+  private final FormerLeaders formerLeaders = new FormerLeaders();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
@@ -268,10 +267,8 @@ public final class Topology {
     return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
   }
 
-  /** Returns how long ago another member last replaced {@code name} as a leader, if one has. */
-  public Optional<Duration> findTimeSinceLeading(MemberName name) {
-    return Optional.ofNullable(replacementNanosByLeader.get(name))
-        .map(nanos -> Duration.ofNanos(System.nanoTime() - nanos));
+  public FormerLeaders getFormerLeaders() {
+    return formerLeaders;
   }
 
   /** Returns the address that the leader of its group has published for {@code name}. */
@@ -358,7 +355,7 @@ public final class Topology {
       return false;
     }
     if (current != null && !current.leader().name().equals(view.leader().name())) {
-      replacementNanosByLeader.put(current.leader().name(), System.nanoTime());
+      formerLeaders.recordReplacement(current.leader().name());
     }
     if (view.group().value() >= views.length()) {
       var grown = new AtomicReferenceArray<@Nullable GroupView>(view.group().value() + 1);

@@ -14,15 +14,20 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.server.gossip.FormerLeaders;
+import io.rejoindb.server.gossip.GossipHost;
+import io.rejoindb.server.gossip.GossipLink;
+import io.rejoindb.server.gossip.GossipMessage;
 import io.rejoindb.server.gossip.GroupView;
 import io.rejoindb.server.gossip.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopologyRepliesTest {
   private static final Address ADDRESS = new Address("host", 7000);
@@ -80,11 +85,9 @@ class TopologyRepliesTest {
         .allMatch(id -> id.matches("[0-9a-f]{40}"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A former leader is omitted from 2 to 60 s after the change, whether or not it runs",
-      withExceptions = AssertionError.class)
-  void listsAFormerLeaderThatStillRuns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listsAFormerLeaderOnlyIfItStillRuns(boolean isRunning) {
     Topology topology = createTopology("orders", 2);
     GroupId group = new GroupId(1);
     var former = new MemberAddress(new MemberName("orders-1-0"), new Address("former", 7000));
@@ -92,12 +95,46 @@ class TopologyRepliesTest {
     List<MemberAddress> members = List.of(former, current);
     topology.mergeView(new GroupView(group, 1, 1, new Term(1), former, members));
     topology.mergeView(new GroupView(group, 2, 2, new Term(2), current, members));
+    FormerLeaders formerLeaders = topology.getFormerLeaders();
+    new TopologyReplies(topology).getNodes();
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> topology.findTimeSinceLeading(former.name()).orElseThrow().toMillis() > 2_100);
+        .until(() ->
+            formerLeaders.findTimeSinceLeading(former.name()).orElseThrow().toMillis() > 2_100);
 
-    assertThat(getText(new TopologyReplies(topology).getNodes()))
-        .contains("current:7000", "former:7000");
+    formerLeaders.probeLeaders(new ProbedHost(isRunning), topology::findAddress);
+
+    String nodes = getText(new TopologyReplies(topology).getNodes());
+    assertThat(nodes).contains("current:7000");
+    assertThat(nodes.contains("former:7000")).isEqualTo(isRunning);
+  }
+
+  /** Is its own link. */
+  private record ProbedHost(boolean isRunning) implements GossipHost, GossipLink {
+    @Override
+    public void connect(MemberName name, Address address, Consumer<GossipLink> onFinished) {
+      onFinished.accept(isRunning ? this : null);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {}
+
+    @Override
+    public void setReceiver(BiConsumer<GossipLink, GossipMessage> receiver) {}
+
+    @Override
+    public void addCloseListener(Runnable listener) {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void send(GossipMessage message) {}
+
+    @Override
+    public void close() {}
   }
 
   private static Topology createTopology(String clusterName, int groupCount) {
