@@ -10,6 +10,7 @@ import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.feed.Change;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,16 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
       return NONE;
     }
     OwnershipChange change = new OwnershipChange(new ArrayList<>(), new ArrayList<>());
+    BitSet streamSlots = slots.toBits();
     for (SlotAssignment assignment : ownership.assignments()) {
-      SlotSet assigned = new SlotSet(List.of(assignment.slots()));
-      SlotSet changed = assignment.isOwned() ? assigned.subtract(slots) : assigned.intersect(slots);
-      for (SlotRange range : changed.ranges()) {
+      int first = assignment.slots().first();
+      int end = assignment.slots().last() + 1;
+      BitSet changed = streamSlots.get(first, end);
+      if (assignment.isOwned()) {
+        changed.flip(0, end - first);
+      }
+      for (SlotRange offsets : SlotSet.ofBits(changed).ranges()) {
+        SlotRange range = new SlotRange(first + offsets.first(), first + offsets.last());
         (assignment.isOwned() ? change.acquired : change.released)
             .add(new SlotAssignment(range, assignment.epoch(), assignment.recipient()));
       }
