@@ -57,6 +57,11 @@ final class Backlog {
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
   }
 
+  /** Counts a call that the leader has refused for good. A closed loop replaces it by another. */
+  void recordRejection() {
+    clientUnansweredCount.decrement();
+  }
+
   void removeCall() {
     completedCount++;
     pendingCount.decrementAndGet();

@@ -186,6 +186,7 @@ final class Call<T> implements Request {
           token = command.token;
         }
         if (isOverload && !getRouter().canRetryOverload()) {
+          getShedder().getBacklog(getTrafficClass()).recordRejection();
           fail(cause);
         } else if (prepareRetry(cause)) {
           getRouter().retryAfterBackoff(this);

@@ -3,6 +3,7 @@ package io.rejoindb.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,7 +19,8 @@ class GroupRouterTest {
 
   private long nowNanos = System.nanoTime();
   private final IoResources resources = new IoResources(1, eventLoop -> {});
-  private final LoadShedder shedder = new LoadShedder(CAPACITY, false, new LongAdder(), nowNanos);
+  private final LongAdder unansweredCount = new LongAdder();
+  private final LoadShedder shedder = new LoadShedder(CAPACITY, false, unansweredCount, nowNanos);
   private final GroupRouter router = createRouter();
 
   @AfterEach
@@ -40,6 +42,32 @@ class GroupRouterTest {
     assertThat(IntStream.range(0, MAX_TICK_COUNT).allMatch(tick -> runTick())).isFalse();
 
     assertThat(submitReads(10_000)).isEqualTo(10_000);
+  }
+
+  @Test
+  void callThatFailsWithAnOverloadErrorIsNotCountedAsUnanswered() {
+    for (int tick = 0; tick < MAX_TICK_COUNT; tick++) {
+      submitReads(20);
+      answerReads(10);
+      runTick();
+    }
+    long expectedCount = unansweredCount.sum();
+    Call<Long> call = new Call<>(Commands.increment("key", 1), new IgnoringCallback(), TICK_NANOS);
+    call.tryAdmit(shedder);
+    call.setRouter(router);
+
+    call.onReply(null, Reply.error("NOTAPPLIED overload: retry later"));
+
+    assertThat(call.isDone()).isTrue();
+    assertThat(unansweredCount.sum()).isEqualTo(expectedCount);
+  }
+
+  private static final class IgnoringCallback implements Callback<Long> {
+    @Override
+    public void onSuccess(Long result) {}
+
+    @Override
+    public void onFailure(RejoinException failure) {}
   }
 
   private boolean runTick() {
