@@ -6,6 +6,7 @@
 
 **Cause.** A page must be consistent with the cursor, so `FeedRead` reads one only when the cursor is at the commit index.
 
-**Open.** No fix has been tried. Use a faster consumer, or copy under a lighter load.
+**Open.** No fix has been built. A page from a later snapshot cannot be delivered, because the patches up to it would be applied twice. Holding a snapshot for each cursor
+would keep overwritten rows for as long as the consumer lags, and would not survive a leader change. Use a faster consumer, or copy under a lighter load.
 
 **Test.** `FeedCopyTest.copyFinishesWhileWritersAreFasterThanTheConsumer`, expected to fail.

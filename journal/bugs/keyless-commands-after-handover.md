@@ -9,6 +9,9 @@
 **Not fixed.** An attempt answered these reads with `ASK`, which redis-py follows by address. The exceptions ended, but 2 of 24 clients then counted 283 of 200 keys. After a `MOVED` for one slot,
 the library listed both the former and the new leader as primaries, and summed both answers. Forwarding the read would give it the same two answers. A wrong count is worse than an exception, so the attempt was undone.
 
+A second attempt sent `ASK` only for redis-py's `SCAN`. Six of 8 scans then returned 283 keys for 200, for the same reason, so it was undone too.
+`CLUSTERDOWN` would make the blocking client reload its slot map and retry, but by its source the asyncio client then closes all connections and repeats their writes, and both send the same name.
+
 An independent test of the clients later found the same cause in Jedis, whose `scanIteration` visits followers and so fails on a healthy cluster, and in Spring's `keys`, `scan` and `randomKey`.
 Jedis follows no `ASK` there either. Relaying `SCAN` to the leader would cure that, but the forwarding link exists only after a handover, and carries replies of only 32 KiB. It was not built.
 

@@ -21,4 +21,4 @@ answered input of at most 1 KiB, or a single request. The next input then proves
 
 **Cost.** None was measured.
 
-**Tests.** The three `redisPy` cases of `PipelineRefusalTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.
+**Tests.** The three cases with redis-py of `PipelineRefusalTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.

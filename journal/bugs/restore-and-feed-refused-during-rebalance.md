@@ -1,14 +1,14 @@
-# A restore to a time, or the start of a feed, is refused around a rebalance
+# A restore to a time is refused around a rebalance
 
 **Found by** reviews of the [point-in-time restore](../point-in-time-restore.md) and of the manual.
 
-**How it showed.** With 2 s of clock skew during moves, `restore --time` refused 21 to 23% of the tested times. After `add-groups`, the new groups cannot be restored to a time before the next backup. `openFeed` can time out for as long as slots move.
+**How it showed.** With 2 s of clock skew during moves, `restore --time` refused 21 to 23% of the tested times. After `add-groups`, the new groups cannot be restored to a time before the next backup. The start of a feed had [a similar bug](feed-cannot-open-during-rebalance.md).
 
-**Cause.** The restore compares the owners by each group's own clock, and moves the time back by at most 1 s. A replay needs a backup of its group. `FeedStarter` needs three rounds without a change of owner.
+**Cause.** The restore compares the owners by each group's own clock, and moves the time back by at most 1 s. A replay needs a backup of its group.
 
 **Fixed: added groups.** The archiver follows a group that the latest backup lacks from its first entry, and a restore replays that onto an empty store. It does so only for the group's initial history,
 because a later one lacks the writes that a forced recovery lost. `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup` and `RestoreCompletenessTest.anAddedGroupIsRestoredFromABackupThatPrecedesIt` show it.
 
 **Open.** No fix has been tried yet.
 
-**Test.** In `MovedSlotsRestoreTest`, `aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` and `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup`; and `FeedStarterTest.findsAPositionWhileOneSlotMovesInEachRound`. All are expected to fail.
+**Test.** In `MovedSlotsRestoreTest`, `aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` and `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup`. Both are expected to fail.

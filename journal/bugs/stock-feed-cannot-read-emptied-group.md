@@ -6,4 +6,5 @@
 - **Symptom:** all slots of a cursor's group had moved away. `RJ.CHANGES` through the cluster client of redis-py 7.4 or node-redis 6.4 then failed with an unknown node. No change is skipped silently. ioredis and the Java client work.
 - **Cause:** the key's owner replies `ASK` with an address of the emptied group. `CLUSTER SLOTS` cannot list a group without slots, and both libraries follow `ASK` only to a listed node.
 - **Fix:** none was attempted. The key's owner would have to relay the call, with replies of many megabytes, to the other group.
+  By its source, redis-py would follow `MOVED`. But that changes the owner of the key's slot for all its callers, which can [drop their watches](redis-py-watch-loses-updates.md).
 - **Test:** `ChangeFeedTest.ownerOfTheKeyAnswersTheCursorOfAnEmptiedGroup`, which is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.acceptance.fixture.PipelinedWriters;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.Poller;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mixes this build with the one that {@code REJOINDB_EARLIER_LAUNCHER} names. */
 @EnabledIfEnvironmentVariable(named = RollingUpgradeTest.LAUNCHER_VARIABLE, matches = ".+")
@@ -99,6 +101,47 @@ class EarlierBuildTest {
     assertThat(new HttpTransport(cluster.getConfig()).send(name, address, request).body())
         .containsPattern("requests_mirrored_total.* 0\\.0")
         .containsPattern("requests_forwarded_total.* 0\\.0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The client of 0.1.0 takes the index of a slot range for the id of its group",
+      withExceptions = AssertionError.class)
+  void earlierClientWritesAfterASlotMove() throws Exception {
+    LocalCluster cluster = startCluster(Cli.getLauncher().script(), 2);
+    if (!runEarlierClient(cluster)) {
+      throw new IllegalStateException("the earlier client fails before any move");
+    }
+
+    Cli.Result move =
+        Cli.run("move-slots", "--config", cluster.getConfig().getFile(), "--slots=0-99", "--to=1");
+    if (move.exitCode() != 0) {
+      throw new IllegalStateException("the move failed: " + move);
+    }
+
+    assertThat(runEarlierClient(cluster)).isTrue();
+  }
+
+  /** Returns whether the Java client of the earlier build can write to the last slot range. */
+  private boolean runEarlierClient(LocalCluster cluster) throws IOException {
+    Path source = clusters.createDirectory().resolve("Increment.java");
+    Files.writeString(
+        source,
+        """
+        import io.rejoindb.client.*;
+
+        void main(String[] seeds) {
+          try (RejoinClient client = RejoinClient.builder().seeds(seeds).build()) {
+            client.execute(Commands.increment("a", 1));
+          }
+        }
+        """);
+    return ExternalPrograms.runProgram(
+        Path.of(System.getProperty("java.home"), "bin", "java"),
+        "-cp",
+        earlierLauncher.toRealPath().resolveSibling("lib") + "/*",
+        source,
+        cluster.getProcess(cluster.waitForLeader(GROUP)).getAddress());
   }
 
   private LocalCluster startCluster(Path launcher, int groupCount) throws Exception {
