@@ -298,7 +298,8 @@ public final class DataMember implements MemberBehavior {
             shared.ports().random(),
             log,
             followers,
-            clock),
+            clock,
+            leaderHealth::isDegraded),
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
         new MembershipPlanner(
             state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class Replicator {
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final LocalClock clock;
+  private final Predicate<Peer> isDegraded;
   private final Term term;
   private final int maxAppendByteCount;
 
@@ -61,7 +63,8 @@ public final class Replicator {
       RandomGenerator random,
       ReplicatedLog log,
       ProgressTable followers,
-      LocalClock clock) {
+      LocalClock clock,
+      Predicate<Peer> isDegraded) {
     this.state = state;
     this.timers = timers;
     this.heartbeatTimer = timers.createTimer();
@@ -72,6 +75,7 @@ public final class Replicator {
     this.log = log;
     this.followers = followers;
     this.clock = clock;
+    this.isDegraded = isDegraded;
     this.term = state.getTerm();
     this.maxAppendByteCount =
         Math.clamp(timing.maxLagByteCount() / MIN_APPENDS_PER_MAX_LAG, 1, MAX_APPEND_BYTE_COUNT);
@@ -107,7 +111,8 @@ public final class Replicator {
 
   /**
    * Prefers a follower, so that the transfer does not load the leader's disk and network, and among
-   * them {@code previousSource}, from which an interrupted transfer resumes.
+   * them {@code previousSource}, from which an interrupted transfer resumes. One that is degraded,
+   * for example by an apply backlog, would be slow.
    */
   private Peer chooseSnapshotSource(@Nullable MemberName previousSource) {
     List<Progress> sources =
@@ -115,6 +120,7 @@ public final class Replicator {
             .filter(voter ->
                 !voter.isWitness()
                     && voter.isCaughtUp()
+                    && !isDegraded.test(voter.getPeer())
                     && voter.getCommitIndex().isAtLeast(log.getBase().index()))
             .toList();
     for (Progress source : sources) {

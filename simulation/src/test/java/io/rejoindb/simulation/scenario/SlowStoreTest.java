@@ -4,6 +4,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.CoreHost;
@@ -12,6 +13,8 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +53,18 @@ class SlowStoreTest {
   }
 
   @Test
+  void aMemberWithAnApplyBacklogIsNoSnapshotSource() {
+    script.withholdSnapshotsFrom("E");
+    String firstSource = withholdNextOffer();
+
+    script.listProcesses(firstSource).getFirst().setApplyDelay(9 * SECOND);
+    script.requireWrite();
+    loop.runFor(3 * SECOND);
+
+    assertThat(withholdNextOffer()).isNotEqualTo(firstSource);
+  }
+
+  @Test
   void leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout() {
     script.requireWrite();
     script.settle();
@@ -72,6 +87,16 @@ class SlowStoreTest {
 
     assertThat(leader.getStatus().appliedIndex())
         .isLessThanOrEqualTo(leader.getStorage().getDurableIndex());
+  }
+
+  /** Drops all snapshot offers from now on, and returns the source that the next one names. */
+  private String withholdNextOffer() {
+    List<String> sourceNames = new ArrayList<>();
+    script.dropMessages((_, _, message) ->
+        message instanceof Message.SnapshotOffer offer
+            && sourceNames.add(offer.source().name().value()));
+    script.require("a snapshot offer", () -> !sourceNames.isEmpty());
+    return sourceNames.getFirst();
   }
 
   private void createBacklogAtStandby() {
