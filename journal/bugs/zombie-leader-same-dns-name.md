@@ -22,8 +22,8 @@ whose IP address is a proxy's.
 A leader and a standby that had both lost their records then handed over to each other, and balancing could return the leadership to such a member. Each process now
 [reports its state](unreachable-member-can-lead.md), and only a member that is reachable takes over.
 
-**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler still uses no host names.
+**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler's random faults use no host names.
 
 **Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
 
-**Tests.** `SharedNameTest`, `UnreachableLeaderTest`, `ConsensusNetworkTest.reportsAHostNameThatNoLongerLeadsToTheProcess` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections, the removed record or the missing route.
+**Tests.** `DnsFaultsTest` on real processes, `SharedNameTest`, `UnreachableLeaderTest`, `ConsensusNetworkTest.reportsAHostNameThatNoLongerLeadsToTheProcess` and `GroupAnalysisTest.doesNotAdviseInitBecauseTheLeadersReplacementIsEmpty`. No test covers the fallback of image connections or the missing route.
