@@ -251,9 +251,14 @@ public final class GroupAnalysis {
               adviseOnAwaitedMembers(obstacle.members())
                   + "Look for the volume first: an empty one counts as a lost disk. Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
-          new Explanation(
-              "Too few members run on usable volumes: " + obstacle.detail() + ".",
-              adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
+          obstacle.members().isEmpty()
+              ? new Explanation(
+                  "It waits for other groups: " + obstacle.detail() + ".",
+                  "Start or reconnect those members, which need no leader to answer. "
+                      + EMPTY_VOLUME_ADVICE)
+              : new Explanation(
+                  "Too few members run on usable volumes: " + obstacle.detail() + ".",
+                  adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its members run on their own intact volumes: those of "

@@ -128,6 +128,19 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void advisesStartingTheOtherGroupsForWhichARecoveryWaits() {
+    cluster.setLeader(GROUP, null);
+    cluster.getProcess("orders-0-0").obstacle =
+        new RecoveryObstacle(
+            RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+            List.of(),
+            "start or reconnect [orders-1-0]");
+
+    assertThat(getStatus().reason()).startsWith("It waits for other groups").contains("orders-1-0");
+    assertThat(getStatus().advice()).startsWith("Start or reconnect those members");
+  }
+
+  @Test
   void listsTheAddressOfALeaderThatItsReplacementHides() {
     FakeProcess member = cluster.getProcess("orders-0-0");
     Address leaderAddress = member.address;
