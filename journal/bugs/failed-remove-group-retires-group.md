@@ -8,6 +8,6 @@
 
 **Fix.** It first writes and deletes a temporary file there. If the final write still fails, the error says that the group refuses slots, and to run the command again. A restored group deletes its retirement.
 
-**Cost.** None. A command that is killed between the retirement and the write still leaves a retired group, which `status` does not show; a move into it names the remedy.
+**Cost.** None. A command that is killed between the retirement and the write still leaves a retired group, because a log and a file cannot change atomically. `status` lists it as an unfinished removal, which a second run completes.
 
-**Test.** `SlotOperationsTest.retiresNoGroupIfTheConfigurationCannotBeWritten` and `reportsTheRetirementIfTheWriteFailsAfterIt`; `SlotOwnerTest.restoredGroupIsNoLongerRetired`.
+**Test.** `SlotOperationsTest.retiresNoGroupIfTheConfigurationCannotBeWritten` and `reportsTheRetirementIfTheWriteFailsAfterIt`; `statusReportsAGroupThatAnInterruptedRemovalHasRetired`; `SlotOwnerTest.restoredGroupIsNoLongerRetired`.

@@ -6,8 +6,8 @@
 
 **Cause.** The HTTP port accepts a body of 16 KiB, and neither planner split a move.
 
-**Fix.** `MovePlanner` splits the moves of `move-slots` and `rebalance` at 500 ranges. `claim-slots` is not split, because that would make a claim partial, so it keeps the limit.
+**Fix.** `MovePlanner` splits the moves of `move-slots` and `rebalance` at 500 ranges. `claim-slots` is split in the same way. A larger body was rejected, since 128 unauthenticated connections could each fill it.
 
-**Cost.** Each part has a freeze of its own.
+**Cost.** Each part has a freeze of its own. A claim can succeed in part; its error then names those slots, and it can be repeated.
 
-**Test.** `SlotOperationsTest.plansScatteredSlotsAsMovesThatFitInAnHttpRequest`.
+**Test.** `SlotOperationsTest.plansScatteredSlotsAsMovesThatFitInAnHttpRequest` and `claimsScatteredSlotsInPartsThatFitInAnHttpRequest`.

@@ -1,4 +1,4 @@
-# A move into an overloaded group did not finish
+# A move into an overloaded group does not finish
 
 **Found by** an independent test of slot moves.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The import was one queue among those of the connections, so each of its turns waited for a turn of every backlog.
 
-**Fix.** The task queues of moves always take their turn among the queues that have just got work, which alternate with the backlogs. Expiry and migration keep their priority.
+**Partial fix.** The task queues of moves always take their turn among the queues that have just got work, which alternate with the backlogs. Expiry and migration keep their priority.
 
 **Cost.** During a move, an overloaded group gives it up to half of its turns.
 
-**Test.** `MoveStarvationTest.moveFinishesBeforeTheBacklogOfItsTarget`.
+**Open.** The original case, in which the target's replicas share one CPU and the source keeps writing to the slots, still fails: 6 MiB were copied in 45 s, without a freeze.
+A second attempt stopped the target's connections during an import while its oldest unapplied entry was 50 ms old, and raised the lag limit faster. It copied 2 and 7 MiB in two runs, and was removed.
+By reading, a freeze also needs a batch that takes under 0.4 s, and the source's writes wait for a batch for at most 1 s.
+
+**Test.** `MoveStarvationTest.moveFinishesBeforeTheBacklogOfItsTarget`. `moveFinishesIfEachBatchTakesHalfASecond` is expected to fail.

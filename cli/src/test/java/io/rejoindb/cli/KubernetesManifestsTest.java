@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KubernetesManifestsTest {
   private static final Pattern STATEFUL_SET =
@@ -31,13 +30,12 @@ class KubernetesManifestsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The witnesses' StatefulSet includes the ordinal of a witness without groups",
-      withExceptions = AssertionError.class)
-  void everyPodIsAProcessAfterTheRemovalOfTheFirstAddition() throws IOException {
+  void everyPodIsAProcessOrAnIdleWitnessAfterTheRemovalOfTheFirstAddition() throws IOException {
     ClusterLayout layout = LAYOUT.withoutGroup(new GroupId(1));
 
-    assertThat(listPods(layout)).hasSameElementsAs(layout.getAllProcesses());
+    assertThat(listPods(layout))
+        .filteredOn(pod -> !layout.isIdleWitness(pod))
+        .hasSameElementsAs(layout.getAllProcesses());
   }
 
   private List<MemberName> listPods(ClusterLayout layout) throws IOException {

@@ -4,7 +4,10 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Timing;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -117,6 +120,24 @@ public final class ClusterConfig {
     return new ConfigException(
         "the cluster has a group %s, so %s is outdated; use the file that add-groups wrote"
             .formatted(group, getGroupChangesFile()));
+  }
+
+  /** Computes the next layout from the one that is on the disk. */
+  public interface LayoutUpdate {
+    ClusterLayout computeLayout(ClusterLayout current) throws IOException;
+  }
+
+  /** Stores the result of {@code update}, while no other command can change the layout. */
+  public ClusterConfig updateLayout(LayoutUpdate update) throws IOException {
+    // The file itself is replaced, so the lock is on a sibling. A JVM can hold it only once.
+    Path lockFile = getGroupChangesFile().resolveSibling(".group-changes.lock");
+    synchronized (ClusterConfig.class) {
+      try (FileChannel channel =
+              FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          FileLock _ = channel.lock()) {
+        return writeLayout(update.computeLayout(readCurrentLayout()));
+      }
+    }
   }
 
   /** Stores the group changes of {@code newLayout}, and returns the resulting configuration. */

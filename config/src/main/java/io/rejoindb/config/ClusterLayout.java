@@ -204,6 +204,12 @@ public record ClusterLayout(
     return member.value().startsWith(name + "-witness-") && getAllWitnesses().contains(member);
   }
 
+  /** Returns whether {@code member} is a witness whose groups have all been removed. */
+  public boolean isIdleWitness(MemberName member) {
+    return !isWitness(member)
+        && changes.removedGroups().stream().anyMatch(group -> getWitnesses(group).contains(member));
+  }
+
   /** Returns the one group of a data member, all groups of a witness, or an empty list. */
   public List<GroupId> getGroupsOf(MemberName member) {
     return isWitness(member)

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param recipient the group that got the range in {@code epoch}, or null if this group owns it
  */
 public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId recipient) {
+  /** A confirmation or a restore adds this. */
+  public static final long CONFIRMATION_EPOCH_STEP = 1L << 16;
+
   /** Only an adoption assigns a multiple of this; moves and confirmations add far less. */
   private static final long ADOPTION_EPOCH_STEP = 1L << 32;
 
@@ -22,7 +25,7 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
    * confirmations and claims stay in the generation.
    */
   public static long startGeneration(long epoch, long highestKnownEpoch) {
-    long generation = Math.max(epoch, highestKnownEpoch) / GENERATION_STEP + 1;
+    long generation = getGeneration(Math.max(epoch, highestKnownEpoch)) + 1;
     return generation * GENERATION_STEP + epoch % GENERATION_STEP;
   }
 
@@ -31,7 +34,7 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
    * later generation proves nothing, since it may have started without those rows.
    */
   public static boolean continuesRows(long epoch, long rowEpoch) {
-    return epoch >= rowEpoch && epoch / GENERATION_STEP == rowEpoch / GENERATION_STEP;
+    return epoch >= rowEpoch && getGeneration(epoch) == getGeneration(rowEpoch);
   }
 
   /** Returns an epoch above those that a lost group may have spread as hints. */
@@ -46,7 +49,17 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
   public static boolean isSupersededByAdoption(long epoch, long otherEpoch) {
     return epoch < otherEpoch
         && epoch % GENERATION_STEP < ADOPTION_EPOCH_STEP
-        && otherEpoch % GENERATION_STEP >= ADOPTION_EPOCH_STEP;
+        && otherEpoch % GENERATION_STEP >= ADOPTION_EPOCH_STEP
+        && !(followsConfirmation(epoch) && followsConfirmation(otherEpoch));
+  }
+
+  public static long getGeneration(long epoch) {
+    return epoch / GENERATION_STEP;
+  }
+
+  /** The epochs of two histories that each follow a confirmation have no order. */
+  public static boolean followsConfirmation(long epoch) {
+    return epoch % ADOPTION_EPOCH_STEP >= CONFIRMATION_EPOCH_STEP;
   }
 
   /** Returns whether {@code claim-slots} assigned the range, which no group then has released. */

@@ -28,6 +28,7 @@ import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RocksStoreFactory;
+import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.records.store.StoreListener;
@@ -140,8 +141,10 @@ public final class RecordService {
   /** Returns roughly the space that {@code slots} take. The caller holds a snapshot. */
   public long estimateBytes(SlotSet slots) {
     RocksStateStore current = requireNonNull(store);
+    // Tokens are not ordered by slot, and one slot can have them all.
     return SlotRows.listRanges(slots).stream().mapToLong(current::estimateRangeBytes).sum()
-        + current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key));
+        + current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key))
+        + current.estimateRangeBytes(RowFamily.TOKEN.getRange());
   }
 
   /** Creates this replica's one {@link ShadowService}. */

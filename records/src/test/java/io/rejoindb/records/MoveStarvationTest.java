@@ -7,9 +7,11 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.ServingOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves the slot of the tag {@code t}, while one of the two groups has work in other slots. */
 class MoveStarvationTest {
@@ -39,6 +41,24 @@ class MoveStarvationTest {
     assertThat(connections.stream().mapToInt(connection -> connection.getReplies().size()).sum())
         .as("writes that were answered before the acquisition")
         .isLessThan(connections.size() * writes.length);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A freeze needs a batch that the target takes within 0.4 s",
+      withExceptions = AssertionError.class)
+  void moveFinishesIfEachBatchTakesHalfASecond() {
+    source.call("SET {t} v");
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+
+    for (int round = 0; round < 150 && !isMoved(); round++) {
+      List<SteppedCluster.Message> delayed = List.copyOf(cluster.messages);
+      cluster.isHeld =
+          message -> message.request() instanceof MoveRequest.Copy && !delayed.contains(message);
+      cluster.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(isMoved()).isTrue();
   }
 
   @Test

@@ -127,6 +127,71 @@ class ReturnedGroupTest {
     assertClaimRaisesVersions();
   }
 
+  @Test
+  void groupThatIsForcedFromAnEarlierClaimYieldsSlotsThatHaveMovedSince() {
+    int entryCount = lost.replica.log.size();
+    int emptyEntryCount = third.replica.log.size();
+    lost.moveSlots(SLOTS, third);
+    third.forceRecover(emptyEntryCount);
+    third.call("DBSIZE");
+    assertThat(lost.claimSlots(SLOTS).accepted()).isTrue();
+
+    moveSlotsInASiblingHistory(lost, entryCount);
+    assertThat(lost.call("GET {t}")).endsWith("MOVED 2");
+    assertThat(third.call("GET {t}")).isEqualTo("moved");
+  }
+
+  @Test
+  void groupThatIsForcedFromAClaimWithoutALostGroupYieldsSlotsThatHaveMovedSince() {
+    cluster.isolateGroups(lost);
+    assertThat(first.claimSlots(SLOTS, lost.id).accepted()).isTrue();
+    lost.replica.service.stopServing();
+    cluster.isolateGroups();
+    cluster.groups.forEach(group -> group.removedGroups.add(lost.id));
+
+    moveSlotsInASiblingHistory(first, initialEntryCount);
+    assertThat(first.call("GET {t}")).endsWith("MOVED 2");
+  }
+
+  @Test
+  void recoveredClaimantHoldsSlotsThatALostGroupHadConfirmed() {
+    recoverLostGroupTwice();
+    lost.publishHints();
+    cluster.isolateGroups(lost);
+    assertThat(first.claimSlots(SLOTS, lost.id).accepted()).isTrue();
+    cluster.isolateGroups();
+
+    first.forceRecover(first.replica.log.size());
+    assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+  }
+
+  /** Recovers {@code source} from {@code entryCount} entries, and then from its present log. */
+  private void moveSlotsInASiblingHistory(Group source, int entryCount) {
+    SteppedReplica longerLog = source.replica;
+    source.forceRecover(entryCount);
+    source.call("GET {t}");
+    source.moveSlots(SLOTS, third);
+    third.call("SET {t} moved");
+    third.publishHints();
+    source.replica = longerLog;
+    source.forceRecover(longerLog.log.size());
+  }
+
+  @Test
+  void resolutionOnAClaimantInvalidatesItsFeedAndKeepsVersionsRising() {
+    cluster.isolateGroups(lost);
+    first.claimSlots(SLOTS, lost.id);
+    cluster.isolateGroups();
+    String cursor = cluster.readBatch(first, "NOW").cursor();
+    first.call("SET {t} discarded");
+    long discardedVersion = Long.parseLong(first.call("RJ.VERSION {t}"));
+
+    assertThat(resolveDisputes(first).accepted()).isTrue();
+    assertThat(TestConnection.format(cluster.callFeed(first, cursor))).contains("CURSORINVALID");
+    lost.call("SET {t} later");
+    assertThat(Long.parseLong(lost.call("RJ.VERSION {t}"))).isGreaterThan(discardedVersion);
+  }
+
   private void recoverLostGroupTwice() {
     for (int count = 0; count < 2; count++) {
       lost.forceRecover(lost.replica.log.size());

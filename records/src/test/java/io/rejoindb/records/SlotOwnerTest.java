@@ -59,6 +59,7 @@ class SlotOwnerTest {
     third.replica.restartSession();
     SlotSet otherSlots = SteppedCluster.getSlotOfTag("s");
     assertRefused(first.startMove(otherSlots, third), "group 2 was removed");
+    assertThat(third.mover.isRetired()).isTrue();
     cluster.isolateGroups(first);
     assertRefused(third.claimSlots(otherSlots, first.id), "group 2 was removed");
   }

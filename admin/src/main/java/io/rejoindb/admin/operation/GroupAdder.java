@@ -63,13 +63,18 @@ public final class GroupAdder {
       ConfigCreator.createBootstrapFile(config.getBootstrapFile(batch), config.getClusterId());
     }
     try (BootstrapFile _ = BootstrapFile.open(config, batch)) {
-      if (!config.readCurrentLayout().equals(config.getLayout())) {
-        throw new AdminException("another command has changed " + config.getGroupChangesFile());
-      }
-      if (addressFile != null && !addresses.isEmpty()) {
-        AddressFile.appendAddresses(addressFile, addresses);
-      }
-      return new AdminClient(config.writeLayout(extended), client.getGateway());
+      ClusterConfig updated =
+          config.updateLayout(current -> {
+            if (!current.equals(config.getLayout())) {
+              throw new AdminException(
+                  "another command has changed " + config.getGroupChangesFile());
+            }
+            if (addressFile != null && !addresses.isEmpty()) {
+              AddressFile.appendAddresses(addressFile, addresses);
+            }
+            return extended;
+          });
+      return new AdminClient(updated, client.getGateway());
     }
   }
 

@@ -6,6 +6,7 @@ import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.admin.slots.MovePlanner;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.config.ClusterLayout;
@@ -74,7 +75,24 @@ public final class SlotClaims {
   /** Sends {@code claim} to the leader of {@code group}, unless a lost group might yet serve. */
   public static RequestResult sendClaim(
       AdminClient client, GroupId group, AdminAction.ClaimSlots claim) {
-    return sendAction(client, group, claim, claim.lostGroups());
+    List<SlotSet> parts = MovePlanner.splitSlots(claim.orphanedSlots());
+    if (parts.size() <= 1) {
+      return sendAction(client, group, claim, claim.lostGroups());
+    }
+    SlotSet claimed = SlotSet.EMPTY;
+    for (SlotSet part : parts) {
+      RequestResult result =
+          sendClaim(client, group, new AdminAction.ClaimSlots(part, claim.lostGroups()));
+      if (!result.accepted()) {
+        return claimed.isEmpty()
+            ? result
+            : RequestResult.reject(
+                "group %s owns slots %s, but has not adopted the others: %s"
+                    .formatted(group, claimed, result.detail()));
+      }
+      claimed = claimed.union(part);
+    }
+    return RequestResult.accept("group %s owns slots %s".formatted(group, claimed));
   }
 
   /** As {@link #sendClaim}. */

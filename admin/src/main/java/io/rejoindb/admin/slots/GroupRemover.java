@@ -64,7 +64,7 @@ public final class GroupRemover {
       }
     }
     try {
-      config.writeLayout(config.readCurrentLayout().withoutGroup(group));
+      config.updateLayout(layout -> layout.isRemoved(group) ? layout : layout.withoutGroup(group));
     } catch (IOException e) {
       if (!survey.hasLeader(group)) {
         throw e;

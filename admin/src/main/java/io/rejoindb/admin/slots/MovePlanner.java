@@ -135,10 +135,16 @@ public final class MovePlanner {
         moves.stream().flatMap(this::splitMove).toList(), ownedSlots, measurements);
   }
 
-  private Stream<PlannedMove> splitMove(PlannedMove move) {
-    return move.slots().ranges().stream()
+  /** Returns the non-empty parts of {@code slots} that each fit in an HTTP request. */
+  public static List<SlotSet> splitSlots(SlotSet slots) {
+    return slots.ranges().stream()
         .gather(Gatherers.windowFixed(MAX_RANGES_PER_MOVE))
         .map(SlotSet::new)
+        .toList();
+  }
+
+  private Stream<PlannedMove> splitMove(PlannedMove move) {
+    return splitSlots(move.slots()).stream()
         .map(part ->
             new PlannedMove(move.source(), move.target(), part, measurements.sumSizeBytes(part)));
   }

@@ -73,7 +73,8 @@ public final class MoveRunner {
                     unfinishedMoves.size(),
                     moves.size(),
                     survey.sumCopiedBytes() >> 20,
-                    sizeBytes >> 20,
+                    // The plan counts neither tokens nor the writes during a copy.
+                    Math.max(sizeBytes, survey.sumCopiedBytes()) >> 20,
                     StatusText.formatNames(states)));
       }
     }

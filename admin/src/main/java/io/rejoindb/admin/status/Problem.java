@@ -38,6 +38,7 @@ public record Problem(
     LEARNER,
     LOW_DISK_SPACE,
     RETAINED_ROWS,
+    UNFINISHED_REMOVAL,
     TOKEN_LIMIT,
     EXPIRING_CERTIFICATE;
 

@@ -1,5 +1,7 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -10,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Compares the slots that each group has released with those of the other groups. */
+/**
+ * Compares the slots that each group has released with those of the other groups, and finds the
+ * retired groups.
+ */
 final class ReleaseAnalysis {
   private ReleaseAnalysis() {}
 
@@ -24,7 +29,23 @@ final class ReleaseAnalysis {
         ownership.moves().stream()
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
             .forEach(move -> checkRelease(source, move, ownershipByGroup, problems)));
+    views.stream()
+        .filter(ReleaseAnalysis::isRetired)
+        .forEach(view ->
+            problems.add(
+                createProblem(
+                    Problem.Kind.UNFINISHED_REMOVAL,
+                    view.group(),
+                    "It refuses all slots since a remove-group, but group-changes still lists it. Update that file, or run remove-group again.")));
     return problems;
+  }
+
+  private static boolean isRetired(GroupView view) {
+    return view.findLeader()
+        .map(leader -> leader.observation().status())
+        .map(ProcessStatus::slots)
+        .map(SlotsReport::isRetired)
+        .orElse(false);
   }
 
   private static void checkRelease(

@@ -1,6 +1,7 @@
 package io.rejoindb.admin.slots;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
@@ -29,6 +30,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -287,11 +289,7 @@ class SlotOperationsTest {
 
   @Test
   void plansScatteredSlotsAsMovesThatFitInAnHttpRequest() {
-    SlotSet scattered =
-        new SlotSet(
-            IntStream.range(0, 1200)
-                .mapToObj(index -> new SlotRange(12_000 + 2 * index, 12_000 + 2 * index))
-                .toList());
+    SlotSet scattered = createScatteredSlots();
 
     List<PlannedMove> moves = planMove(scattered, TARGET);
 
@@ -330,6 +328,51 @@ class SlotOperationsTest {
     assertThat(cluster.client.getStatus().problems())
         .extracting(Problem::kind)
         .containsExactly(Problem.Kind.RETAINED_ROWS);
+  }
+
+  @Test
+  void claimsScatteredSlotsInPartsThatFitInAnHttpRequest() {
+    SlotSet scattered = createScatteredSlots();
+    List<SlotSet> parts = new ArrayList<>();
+    cluster.acceptsAction =
+        sent ->
+            sent.action() instanceof AdminAction.ClaimSlots claim
+                && Json.format(claim).length() <= 16 << 10
+                && parts.add(claim.orphanedSlots());
+
+    SlotClaims.sendClaim(cluster.client, TARGET, new AdminAction.ClaimSlots(scattered, List.of()));
+
+    assertThat(parts.stream().reduce(SlotSet::union)).contains(scattered);
+  }
+
+  @Test
+  void statusReportsAGroupThatAnInterruptedRemovalHasRetired() {
+    emptyTarget();
+    cluster.getProcess("orders-1-0").slots =
+        new SlotsReport(TARGET, true, SlotOwnership.createInitial(List.of()), List.of(), true);
+
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.UNFINISHED_REMOVAL);
+  }
+
+  @Test
+  void concurrentChangesOfTheLayoutAreAllStored() {
+    IntStream.range(0, 32)
+        .parallel()
+        .forEach(_ ->
+            assertThatNoException()
+                .isThrownBy(
+                    () -> cluster.config.updateLayout(layout -> layout.withAddedGroups(1))));
+
+    assertThat(cluster.config.readCurrentLayout().groupCount()).isEqualTo(3 + 32);
+  }
+
+  private static SlotSet createScatteredSlots() {
+    return new SlotSet(
+        IntStream.range(0, 1200)
+            .mapToObj(index -> new SlotRange(12_000 + 2 * index, 12_000 + 2 * index))
+            .toList());
   }
 
   private void setTargetEpoch(long epoch) {

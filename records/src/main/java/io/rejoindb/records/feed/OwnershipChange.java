@@ -3,6 +3,7 @@ package io.rejoindb.records.feed;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -39,7 +40,17 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
             .add(new SlotAssignment(range, assignment.epoch(), assignment.recipient()));
       }
     }
+    checkNoYield(ownership, collectSlots(change.released));
     return change;
+  }
+
+  /** The recipient of yielded slots does not continue the records that the consumer has. */
+  private static void checkNoYield(SlotOwnership ownership, SlotSet releasedSlots) {
+    if (ownership.listMoves(releasedSlots).stream().anyMatch(SlotMove::isYielded)) {
+      throw new CommandException(
+          "CURSORINVALID the cursor is from before the group gave up its copy of slots "
+              + releasedSlots);
+    }
   }
 
   static SlotSet collectSlots(List<SlotAssignment> assignments) {

@@ -4,17 +4,20 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Finds the expired keys of some served slots. It passes the keys of other slots, also those that
  * expire later, so it gets ahead of the logged clock however many of them are due.
  */
 public final class SlotExpiryScan {
-  private static final int MAX_ROW_COUNT = 2048;
+  private static final int MAX_ROW_COUNT = 512;
+  private static final int MAX_SKIPPED_ROW_COUNT = 1 << 18;
 
   private final KeyspaceWriter keyspace;
   private final SlotSet slots;
@@ -66,6 +69,31 @@ public final class SlotExpiryScan {
     }
     lowerBound = firstKey;
     return keys;
+  }
+
+  /**
+   * Starts to pass many rows of other slots at once. Returns the reader for a snapshot that
+   * includes the open entry; {@link #finishSkip} takes its result.
+   */
+  public Function<RowReader, RowKey> startSkip() {
+    RowRange range = ExpiryIndex.createSearchRange(lowerBound, keyspace.getLoggedClockMillis());
+    // Until finishSkip, the bound covers only the rows that are added.
+    lowerBound = range.end();
+    return snapshot -> {
+      try (RowCursor rows = snapshot.openCursor(range, ScanOrder.ASCENDING)) {
+        for (int count = 1; rows.advance(); count++) {
+          byte[] key = rows.getKey().getSuffix(RowKeys.EXPIRY_KEY_OFFSET);
+          if (count == MAX_SKIPPED_ROW_COUNT || slots.contains(HashSlots.computeSlot(key))) {
+            return rows.getKey();
+          }
+        }
+        return range.end();
+      }
+    };
+  }
+
+  public void finishSkip(RowKey firstKey) {
+    includeRowsFrom(firstKey);
   }
 
   /** Takes the new expiry row {@code indexKey} of the record {@code key} into account. */

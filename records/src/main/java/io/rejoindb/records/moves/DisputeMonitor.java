@@ -6,6 +6,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,10 +44,12 @@ final class DisputeMonitor {
     SlotOwnership own = context.getCommittedOwnership();
     BitSet disputed = new BitSet();
     hintedSlotsByGroup.clear();
+    if (own.needsConfirmation()) {
+      return;
+    }
     for (SlotClaim hint : context.listOwnerHints()) {
       for (int slot = hint.slots().first(); slot <= hint.slots().last(); slot++) {
-        if (own.needsConfirmation()
-            || !own.ownsSlot(slot)
+        if (!own.ownsSlot(slot)
             || SlotAssignment.isSupersededByAdoption(hint.epoch(), own.getEpoch(slot))) {
           continue;
         }
@@ -67,6 +70,18 @@ final class DisputeMonitor {
       }
     });
     context.writer.setDisputedSlots(SlotSet.ofBits(disputed));
+  }
+
+  /** Holds at once the slots that a confirmation has kept although {@code reports} own them. */
+  void addReports(SlotSet keptSlots, List<MoveReply.Report> reports) {
+    reportedSlotsByGroup.clear();
+    SlotSet disputed = SlotSet.EMPTY;
+    for (MoveReply.Report report : reports) {
+      SlotSet shared = report.ownership().getConfirmedSlots().intersect(keptSlots);
+      reportedSlotsByGroup.put(report.group(), shared.toBits());
+      disputed = disputed.union(shared);
+    }
+    context.writer.setDisputedSlots(disputed);
   }
 
   private void pollGroup(GroupId group) {

@@ -7,6 +7,8 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,8 +63,43 @@ final class DisputeResolver {
       onNoDispute.accept(
           RequestResult.reject("group %s has no disputed slots".formatted(context.group)));
     } else {
-      raiseEpochs(reports, 0);
+      raiseVersions(reports, 0);
     }
+  }
+
+  /** Makes the other owners, from {@code reportIndex} on, continue after this group's versions. */
+  private void raiseVersions(List<MoveReply.Report> reports, int reportIndex) {
+    if (reportIndex == reports.size()) {
+      raiseEpochs(reports, 0);
+      return;
+    }
+    MoveReply.Report report = reports.get(reportIndex);
+    SlotSet shared = report.ownership().getOwnedSlots().intersect(slots);
+    if (shared.isEmpty()) {
+      raiseVersions(reports, reportIndex + 1);
+      return;
+    }
+    long version =
+        VersionEpochs.computeAdoptionVersion(
+            SlotRows.getLastVersion(context.writer.getKeyspace()), context.port.drawMoveId());
+    context.sendRequest(
+        report.group(),
+        new MoveRequest.Survey(
+            new MoveReply.Report(
+                context.group,
+                context.getHistory(),
+                context.getCommittedOwnership(),
+                shared,
+                version)),
+        reply -> {
+          if (reply instanceof MoveReply.Report) {
+            raiseVersions(reports, reportIndex + 1);
+          } else {
+            callback.accept(
+                RequestResult.reject(
+                    "no leader of group %s answered; run again".formatted(report.group())));
+          }
+        });
   }
 
   /**

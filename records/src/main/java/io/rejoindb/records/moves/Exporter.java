@@ -8,10 +8,13 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotExpiryScan;
 import io.rejoindb.records.serving.WriterHandle;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowReader;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,8 +316,13 @@ final class Exporter implements CopyStream.Listener {
       if (scan.mayHaveExpiredKeys()) {
         long clockMillis = keyspace.getLoggedClockMillis();
         queue.addTask(_ -> {
-          scan.findExpiredKeys(clockMillis).forEach(queue::addLookup);
-          freezeSlots(queue, exporting, scan);
+          List<byte[]> keys = scan.findExpiredKeys(clockMillis);
+          keys.forEach(queue::addLookup);
+          if (keys.isEmpty() && scan.mayHaveExpiredKeys()) {
+            skipOtherSlots(scan, () -> freezeSlots(queue, exporting, scan));
+          } else {
+            freezeSlots(queue, exporting, scan);
+          }
         });
         return;
       }
@@ -325,6 +333,19 @@ final class Exporter implements CopyStream.Listener {
       context.runAfterCommit(() -> {});
       scheduleThaw(frozen);
     });
+  }
+
+  /** The writer's loop reads the index more slowly than the keys of other slots can expire. */
+  private void skipOtherSlots(SlotExpiryScan scan, Runnable onSkipped) {
+    Function<RowReader, RowKey> reader = scan.startSkip();
+    context.runAfterCommit(() ->
+        context.writer.readSnapshot(
+            context.getCommittedIndex(),
+            reader,
+            firstKey -> {
+              scan.finishSkip(firstKey);
+              onSkipped.run();
+            }));
   }
 
   private void scheduleThaw(SlotMove frozen) {

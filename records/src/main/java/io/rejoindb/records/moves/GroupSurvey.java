@@ -77,6 +77,10 @@ final class GroupSurvey {
     return skippedGroups.stream().anyMatch(isLost);
   }
 
+  Set<GroupId> getSkippedGroups() {
+    return skippedGroups;
+  }
+
   void cancel() {
     isCancelled = true;
   }

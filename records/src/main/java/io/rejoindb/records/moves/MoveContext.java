@@ -35,6 +35,9 @@ final class MoveContext {
    */
   long reservedVersion;
 
+  /** Whether the log has a {@link Retirement}. Any thread may read it. */
+  volatile boolean isRetired;
+
   private int storedGroupIdLimit;
 
   MoveContext(GroupId group, MovePort port, WriterHandle writer, Runnable onOwnershipChanged) {

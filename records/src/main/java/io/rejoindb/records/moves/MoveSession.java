@@ -63,6 +63,13 @@ final class MoveSession {
     } else {
       updateDrivers();
     }
+    if (keyspace.getOwnership().getOwnedSlots().isEmpty()
+        && !(keyspace.startsHistory() && context.writer.getSession().history().isRestored())) {
+      context
+          .writer
+          .openQueue()
+          .addTask(_ -> context.isRetired = Retirement.findRefusal(context, keyspace) != null);
+    }
   }
 
   /** Any thread may call it. */
@@ -323,7 +330,7 @@ final class MoveSession {
     disputeMonitor.updateDisputes();
     if (ownership.needsConfirmation()) {
       if (confirmer == null) {
-        confirmer = new OwnershipConfirmer(context);
+        confirmer = new OwnershipConfirmer(context, disputeMonitor);
         confirmer.startSurvey(List.of());
       }
       return;

@@ -30,18 +30,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnershipConfirmer {
   /** Kept slots get an epoch above those that the lost entries may have spread as hints. */
-  static final long EPOCH_INCREMENT = 1L << 16;
+  static final long EPOCH_INCREMENT = SlotAssignment.CONFIRMATION_EPOCH_STEP;
 
   /** Four days of 200,000 writes per second, and a thousandth of a history's range. */
   private static final long MIN_VERSION_GAP = 1L << 36;
 
   private final MoveContext context;
+  private final DisputeMonitor disputeMonitor;
 
   /** Includes those of groups that were recovered after they had answered. */
   private final Map<GroupId, MoveReply.Report> unsolicitedReports = new TreeMap<>();
 
   private @Nullable GroupSurvey survey;
   private boolean hasFinishedSurvey;
+  private LostGroupRows lostGroupRows = LostGroupRows.EMPTY;
 
   /** The kinds of evidence that a slot belongs to a group, the strongest last. */
   private enum Evidence {
@@ -69,8 +71,9 @@ final class OwnershipConfirmer {
    */
   private record Yield(Claim claim, long ownEpoch) {}
 
-  OwnershipConfirmer(MoveContext context) {
+  OwnershipConfirmer(MoveContext context, DisputeMonitor disputeMonitor) {
     this.context = context;
+    this.disputeMonitor = disputeMonitor;
   }
 
   /**
@@ -159,6 +162,7 @@ final class OwnershipConfirmer {
                   if (!keyspace.getOwnership().needsConfirmation()) {
                     return;
                   }
+                  lostGroupRows = LostGroupRows.readRows(keyspace);
                   if ((slots.isEmpty() || keyspace.getKeyCount() == counts.total)
                       && yielded.equals(findYieldedSlots(keyspace.getOwnership(), reports))) {
                     SlotRows.addKeyCount(keyspace, -counts.yielded);
@@ -200,6 +204,7 @@ final class OwnershipConfirmer {
     keyspace.setOwnership(own.assignSlots(kept, epoch, null).withNeedsConfirmation(false), kept);
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
     context.reservedVersion = 0;
+    disputeMonitor.addReports(kept, reports);
     context.runAfterCommit(() -> {});
   }
 
@@ -215,12 +220,19 @@ final class OwnershipConfirmer {
         .reduce(SlotRows.getLastVersion(context.writer.getKeyspace()), Math::max);
   }
 
-  /** Returns {@code epoch}, in a new generation if {@code survey} has skipped a lost group. */
+  /**
+   * Returns {@code epoch}, in a new generation if {@code survey} has skipped a lost group. Only a
+   * task may call it.
+   */
   static long chooseGeneration(
       MoveContext context, GroupSurvey survey, List<MoveReply.Report> reports, long epoch) {
-    return survey.hasSkippedLostGroup()
-        ? SlotAssignment.startGeneration(epoch, findHighestEpoch(context, reports, SlotSet.ALL))
-        : epoch;
+    if (!survey.hasSkippedLostGroup()) {
+      return epoch;
+    }
+    long firstEpoch =
+        SlotAssignment.startGeneration(epoch, findHighestEpoch(context, reports, SlotSet.ALL));
+    LostGroupRows.writeRow(context.writer.getKeyspace(), firstEpoch, survey.getSkippedGroups());
+    return firstEpoch;
   }
 
   /** Includes the hints, which are all that is left of a lost group. */
@@ -272,14 +284,17 @@ final class OwnershipConfirmer {
 
   /**
    * Two unconfirmed owners compare the same values, so exactly one of them yields. A confirmed
-   * owner without a higher epoch has not received the slots from this group, so both keep their
-   * rows, and the {@link DisputeMonitor} applies.
+   * owner without a higher epoch may be a lost group, unless its slots are from a sibling history.
+   * Then both keep their rows, and the {@link DisputeMonitor} applies.
    */
   private boolean outranksOwner(Claim claim, long ownEpoch) {
     return switch (claim.evidence) {
       case OWNED_UNCONFIRMED ->
           Claim.ORDER.compare(claim, new Claim(context.group, ownEpoch, claim.evidence)) > 0;
-      case SERVED, READY, GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
+      case SERVED ->
+          claim.epoch > ownEpoch
+              || lostGroupRows.isFromSiblingHistory(claim.group, claim.epoch, ownEpoch);
+      case READY, GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
     };
   }
 

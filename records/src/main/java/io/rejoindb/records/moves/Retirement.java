@@ -29,6 +29,7 @@ final class Retirement {
           "group %s has received slots, or takes part in a move".formatted(context.group));
     }
     SlotRows.insertRow(keyspace, KEY, new byte[] {1});
+    context.isRetired = true;
     return RequestResult.accept("group %s takes no further slots".formatted(context.group));
   }
 

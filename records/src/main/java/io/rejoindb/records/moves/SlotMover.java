@@ -95,6 +95,12 @@ public final class SlotMover {
         callback);
   }
 
+  /** Returns whether this replica's latest session has found the group retired. */
+  public boolean isRetired() {
+    MoveSession current = session;
+    return current != null && current.context.isRetired;
+  }
+
   /** See {@link MovePort#raiseGroupIdLimit}. */
   public void raiseGroupIdLimit(int limit) {
     port.raiseGroupIdLimit(limit);

@@ -88,7 +88,8 @@ final class NodeInspector {
             && mover != null
             && session != null
             && mover.hasCurrentOwnership(session);
-    return new SlotsReport(group, isLeader, records.getOwnership(), progress);
+    return new SlotsReport(
+        group, isLeader, records.getOwnership(), progress, mover != null && mover.isRetired());
   }
 
   private ProcessConfiguration getConfiguration() {

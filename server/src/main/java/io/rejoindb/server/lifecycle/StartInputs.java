@@ -40,13 +40,15 @@ record StartInputs(
   private static List<GroupId> findGroups(ClusterConfig config, ServerOptions options) {
     MemberName name = options.name();
     List<GroupId> groups = config.getLayout().getGroupsOf(name);
-    if (groups.isEmpty()) {
+    // A StatefulSet cannot omit the ordinal of such a witness.
+    boolean isIdleWitness = config.getLayout().isIdleWitness(name);
+    if (groups.isEmpty() && !isIdleWitness) {
       throw new ConfigException(
           "--name %s is not a member of the cluster in %s; its names have the form %s"
               .formatted(
                   name, config.getFile(), config.getLayout().getMemberName(new GroupId(0), 0)));
     }
-    boolean witness = config.getLayout().isWitness(name);
+    boolean witness = isIdleWitness || config.getLayout().isWitness(name);
     if (witness != (options.kind() == MemberKind.WITNESS)) {
       throw new ConfigException(
           "--name %s must be started with the %s command"

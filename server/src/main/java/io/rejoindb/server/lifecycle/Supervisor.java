@@ -240,11 +240,12 @@ final class Supervisor {
   }
 
   private boolean isLeading() {
-    return node.callCore(
-            node.getGroups().getFirst(),
-            replica -> replica.getStatus().report().has(Report.Flag.LEADING))
-        .exceptionally(_ -> false)
-        .join();
+    return !node.getGroups().isEmpty()
+        && node.callCore(
+                node.getGroups().getFirst(),
+                replica -> replica.getStatus().report().has(Report.Flag.LEADING))
+            .exceptionally(_ -> false)
+            .join();
   }
 
   private static String getMessage(IOException failure) {

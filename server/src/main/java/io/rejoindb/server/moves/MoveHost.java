@@ -153,7 +153,13 @@ public final class MoveHost implements MovePort {
     LocalDisk disk = volume;
     LeaderHint leader = topology.findOwnLeader();
     if (request instanceof MoveRequest.MeasureSpace && disk != null) {
-      measureSpace(disk).thenAccept(callback);
+      // The JDK reports 0 bytes for a directory that is gone, as while a volume is replaced.
+      measureSpace(disk)
+          .thenAccept(space ->
+              callback.accept(
+                  space.availableBytes() > 0 || disk.resolve(".").toFile().getTotalSpace() > 0
+                      ? space
+                      : MoveReply.Status.UNAVAILABLE));
     } else if (request instanceof MoveRequest.MeasureSpace
         || leader == null
         || leader.name().equals(topology.getSelf().name())) {

@@ -293,6 +293,26 @@ class ServerProcessTest {
   }
 
   @Test
+  void aWitnessWithoutGroupsIsReadyAndStops() throws Exception {
+    createCluster(1, 3, 1);
+    ClusterConfig config = cluster.getAdmin().getConfig();
+    config.writeLayout(config.getLayout().withAddedGroups(1).withoutGroup(new GroupId(0)));
+    Run witness = cluster.start("t-witness-0");
+    var probe =
+        new HttpTransport.Request(Endpoints.READY_PROBE, null, null, InProcessCluster.TIMEOUT);
+
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() ->
+            new HttpTransport(config)
+                .send(new MemberName("t-witness-0"), cluster.getAddress("t-witness-0"), probe)
+                .isOk());
+    witness.stop();
+    assertThat(witness.awaitExit()).isEqualTo(ExitCode.STOPPED);
+  }
+
+  @Test
   void rejoinsWithoutExitingAfterAForcedRecovery() throws Exception {
     createCluster(1, 5, 1).initialize();
     assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
