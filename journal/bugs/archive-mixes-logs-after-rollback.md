@@ -15,6 +15,7 @@ A check of the next entry alone was rejected, because an idle group has none. So
 
 **Cost.** 16 more bytes in a request, only in group format 5; `mark` and `archive_branch` in a manifest. Earlier builds restore such a backup, but refuse its later times. Speed was not measured.
 
-**Limit.** Entries before format 5 have no mark. There, the archiver detects a rollback only while the log is shorter than the archive, or if the terms differ.
+**Limit.** Entries before format 5 have no mark. There, the archiver detects a rollback only while the log is shorter than the archive, or if the terms differ. Comparing the last archived entry again would not cover a backup without an archive, and was not built.
+`MarkSequenceTest.aBackupOfLostEntriesWithoutMarksIsNotContinued` is expected to fail.
 
 **Tests.** `RestoreCompletenessTest.aRollbackOfAllVolumesDoesNotMixTwoLogs` and `MarkSequenceTest`.

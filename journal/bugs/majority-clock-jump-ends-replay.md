@@ -12,4 +12,7 @@ clock goes back, and a backup's time is limited to the group's agreed time. Repl
 **Cost.** A restore reads the archive up to the next backup, or to its end. If the clocks are wrongly set back, the times that they repeat are refused, although the first occurrence was right.
 A majority that is steadily wrong is the group's clock, and is not detected.
 
+**Open.** A time between the correction and the archiver's next backup is refused if writes lie in the jump. An hour without frames and then a wrong step back leaves the same archive as a jump ahead and its correction,
+but needs another result. To tell them apart, frames would need the archiver's monotonic clock. `aTimeThatTheClockJumpedOverIsRestoredAfterTheCorrection` is expected to fail.
+
 **Tests.** `ArchiveReplayTest`, and `RestoreCompletenessTest.laterTimesAreRestoredAfterTheClocksOfAnIdleGroupAreSetBack`.

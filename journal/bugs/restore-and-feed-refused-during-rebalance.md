@@ -9,6 +9,7 @@
 **Fixed: added groups.** The archiver follows a group that the latest backup lacks from its first entry, and a restore replays that onto an empty store. It does so only for the group's initial history,
 because a later one lacks the writes that a forced recovery lost. `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup` and `RestoreCompletenessTest.anAddedGroupIsRestoredFromABackupThatPrecedesIt` show it.
 
-**Open.** No fix has been tried yet.
+**Open: skewed clocks.** Shifting one group's time would break the promise for its other slots. A fix must take the moving slots from another instant than the rest of their group, which for `restore` means rewriting a store; it was not built.
+The error names the latest earlier time that works. `MovedSlotsRestoreTest.aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` is expected to fail.
 
-**Test.** In `MovedSlotsRestoreTest`, `aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` and `aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup`. Both are expected to fail.
+**Fixed: the feed.** `FeedStarterTest` shows that a feed opens while slots move.

@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -18,11 +19,13 @@ import io.rejoindb.cli.backup.RestorePoint;
 import io.rejoindb.cli.transfer.RecordRestore;
 import io.rejoindb.cli.transfer.RecordSelection;
 import io.rejoindb.cli.transfer.RecordWriter;
+import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.Launcher;
@@ -41,6 +44,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,16 +210,9 @@ class RestoreCompletenessTest {
     startCluster(3, Cli.getLauncher());
     GroupId target = new GroupId(1);
     MemberName survivor = findFollower(target);
-    List<MemberName> members = cluster.getLayout().getMembers(target);
     cluster.kill(List.of(survivor));
     Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
-    List<MemberName> lostMembers = members.stream().filter(name -> !name.equals(survivor)).toList();
-    cluster.kill(lostMembers);
-    for (MemberName name : lostMembers) {
-      cluster.getVolumes().attachVolume(name, clusters.createDirectory());
-    }
-    cluster.start(members);
-    Cli.assertSucceeds("force-recover", configOption, "--group=1", "--accept-data-loss");
+    forceRecovery(target, survivor);
 
     try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
       backup.waitForOutput("exactly one owner of slots 0-99");
@@ -305,6 +302,36 @@ class RestoreCompletenessTest {
     assertThat(client.execute(Commands.increment("order:25", 0))).isEqualTo(-1);
     assertThat(client.execute(Commands.increment("order:0", 0))).isEqualTo(20);
     assertThat(client.execute(Commands.increment("order:14", 0))).isEqualTo(14);
+  }
+
+  @Test
+  void anImportPublishesNoHashThatAForcedRecoveryHasTruncated() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    String fields =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "\"%d\":\"%s\"".formatted(number, "x".repeat(100_000)))
+            .collect(Collectors.joining(","));
+    Path file =
+        Files.writeString(
+            clusters.createDirectory().resolve("order.jsonl"),
+            "{\"kind\":\"hash\",\"key\":\"order\",\"fields\":{%s}}".formatted(fields));
+    MemberName survivor = findFollower(GROUP);
+
+    try (Cli command =
+        Cli.start("import", configOption, "--progress-directory=" + backups, "--rate=200", file)) {
+      Conditions.waitUntil("the first batches", () -> countFields() > 10);
+      cluster.kill(List.of(survivor));
+      long expectedCount = Math.min(100, countFields() + 10);
+      Conditions.waitUntil("further batches", () -> countFields() >= expectedCount);
+      forceRecovery(GROUP, survivor);
+      var _ = command.waitForExit();
+    }
+
+    assertThat(client.execute(Commands.getFields("order")).size()).isIn(0, 100);
+    Cli.assertSucceeds("import", configOption, "--progress-directory=" + backups, file);
+    assertThat(client.execute(Commands.getFields("order")).size()).isEqualTo(100);
+    // An existing key fails another condition than a truncated temporary key, and is no error.
+    Cli.assertSucceeds("import", configOption, "--progress-directory=" + backups, file);
   }
 
   @Test
@@ -526,6 +553,29 @@ class RestoreCompletenessTest {
     client = clusters.connect(cluster);
     configOption = "--config=" + cluster.getConfig().getFile();
     backups = clusters.createDirectory();
+  }
+
+  /** Recovers {@code group} from the volume of {@code survivor}, which is stopped. */
+  private void forceRecovery(GroupId group, MemberName survivor) throws Exception {
+    List<MemberName> members = cluster.getLayout().getMembers(group);
+    List<MemberName> lostMembers = members.stream().filter(name -> !name.equals(survivor)).toList();
+    cluster.kill(lostMembers);
+    for (MemberName name : lostMembers) {
+      cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
+    }
+    cluster.start(members);
+    cluster.waitUntil(group, status -> status.advice().contains("force-recover"));
+    Cli.assertSucceeds("force-recover", configOption, "--group=" + group, "--accept-data-loss");
+  }
+
+  /** Returns the number of fields of all keys, which must be few. */
+  private long countFields() {
+    Command<Reply> scan = Command.read("SCAN".getBytes(UTF_8), "0".getBytes(UTF_8)).withSlot(0);
+    Reply.Array keys = (Reply.Array) ((Reply.Array) client.execute(scan)).elements().getLast();
+    return keys.elements().stream()
+        .map(key -> Command.read("HLEN".getBytes(UTF_8), ((Reply.Bulk) key).toBytes()))
+        .mapToLong(command -> ((Reply.Int) client.execute(command)).value())
+        .sum();
   }
 
   private void writeKeys(String prefix, int keyCount) {

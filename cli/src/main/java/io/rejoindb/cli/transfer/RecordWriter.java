@@ -80,6 +80,9 @@ public final class RecordWriter {
 
   private byte @Nullable [] stagingKey;
 
+  /** The staged hash counts its batches too, in a field that is named like {@link #stagingKey}. */
+  private int stagedBatchCount;
+
   RecordWriter(RejoinClient client, Options options) {
     this.client = client;
     overwrites = options.overwrites();
@@ -128,8 +131,12 @@ public final class RecordWriter {
         addFields(words, key, hash.fields());
       }
       case Change.HashWrite hash -> {
-        words.addAll(List.of("DO", 3, "RENAME", stageFields(hash), key, "DO", 2, "PERSIST", key));
+        byte[] source = stageFields(hash);
         waitForAllCalls();
+        // A forced recovery can lose batches that were acknowledged. The conditions come first.
+        words.addAll(2, List.of("IF", source, "FIELD", source, "EQ", stagedBatchCount));
+        words.addAll(List.of("DO", 3, "HDEL", source, source));
+        words.addAll(List.of("DO", 3, "RENAME", source, key, "DO", 2, "PERSIST", key));
       }
     }
     if (record.expiryTime() != 0) {
@@ -143,6 +150,11 @@ public final class RecordWriter {
         reply -> {
           if (isApplied(reply)) {
             writtenCount++;
+          } else if (stagedKey != null
+              && ((Reply.Array) reply).elements().getLast().equals(new Reply.Int(0))) {
+            throw new AdminException(
+                "the temporary key %s has lost fields of %s; run the command again"
+                    .formatted(new String(stagedKey, UTF_8), new String(key, UTF_8)));
           } else {
             keptCount++;
             if (stagedKey != null) {
@@ -164,6 +176,8 @@ public final class RecordWriter {
       List<Object> words =
           new ArrayList<>(List.of("RJ.TXN", key, "IF", key, isFirstBatch ? "MISSING" : "EXISTS"));
       addFields(words, key, batch);
+      stagedBatchCount = isFirstBatch ? 1 : stagedBatchCount + 1;
+      words.addAll(List.of("DO", 4, "HINCRBY", key, key, 1));
       words.addAll(List.of("DO", 3, "PEXPIRE", key, STAGING_TIME_TO_LIVE.toMillis()));
       submitCall(
           batch.stream().map(HashField::name),

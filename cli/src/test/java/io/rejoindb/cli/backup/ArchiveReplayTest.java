@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay of one group's archive is exact or refused. */
 class ArchiveReplayTest {
@@ -64,6 +66,16 @@ class ArchiveReplayTest {
     group.archiveAt(9, 10);
     assertThat(group.continuesBackup("backup-000002")).isTrue();
     assertThat(restoreKeys(9)).containsExactlyInAnyOrder("first", "ahead", "corrected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The archive does not show whether the clock jumped over the time or ran through it",
+      withExceptions = AdminException.class)
+  void aTimeThatTheClockJumpedOverIsRestoredAfterTheCorrection() throws IOException {
+    group.writeKey("ahead", HOUR_SECONDS + 3).archiveAt(HOUR_SECONDS + 3, 5, 6, 7, 8);
+
+    assertThat(restoreKeys(7)).containsExactlyInAnyOrder("first", "ahead");
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive has the entries of another writer at the positions of a backup's last entries. */
 class MarkSequenceTest {
@@ -24,7 +25,7 @@ class MarkSequenceTest {
   @BeforeEach
   void createCluster() throws IOException {
     cluster = new ArchivedCluster(backups, new ClusterLayout("orders", 1, 3, 0));
-    group = cluster.getGroup(0).setWriterId(1).writeKey("first", 1).archiveAt(1);
+    group = cluster.getGroup(0);
   }
 
   @AfterEach
@@ -34,16 +35,28 @@ class MarkSequenceTest {
 
   @Test
   void aBackupOfLostEntriesIsNotContinued() throws IOException {
-    group.writeKey("lost", 2);
+    assertRollbackIsRefused(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Entries before group format 5 have no mark",
+      withExceptions = AssertionError.class)
+  void aBackupOfLostEntriesWithoutMarksIsNotContinued() throws IOException {
+    assertRollbackIsRefused(0, 0);
+  }
+
+  private void assertRollbackIsRefused(long lostWriterId, long newWriterId) throws IOException {
+    group.setWriterId(lostWriterId).writeKey("first", 1).archiveAt(1).writeKey("lost", 2);
     cluster.createBackup(3);
-    group.rollBackToArchive().setWriterId(2).writeKey("new", 4).archiveAt(6);
+    group.rollBackToArchive().setWriterId(newWriterId).writeKey("new", 4).archiveAt(6);
 
     assertThatThrownBy(() -> restoreGroup(5)).hasMessageContaining("was rolled back");
   }
 
   @Test
   void aChangeOfTheWriterIsNoRollback() throws IOException {
-    group.writeKey("second", 2);
+    group.setWriterId(1).writeKey("second", 2);
     cluster.createBackup(3);
     group.setWriterId(2).writeKey("third", 4).archiveAt(6);
 
@@ -52,7 +65,7 @@ class MarkSequenceTest {
 
   @Test
   void theNextRequestHasTheLastMarkAfterAnElectionAndARestart() throws IOException {
-    group.commitEmptyEntry().archiveAt(2);
+    group.setWriterId(1).writeKey("first", 1).commitEmptyEntry().archiveAt(2);
     assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 1));
 
     group.restartArchiver();

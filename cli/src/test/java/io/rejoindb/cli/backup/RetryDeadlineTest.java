@@ -24,6 +24,15 @@ class RetryDeadlineTest {
   }
 
   @Test
+  void theTimeoutStartsAtTheFirstFailure() throws InterruptedException {
+    Duration timeout = Duration.ofSeconds(1);
+    RetryDeadline deadline = new RetryDeadline(timeout, _ -> {});
+    Thread.sleep(timeout);
+
+    assertThatCode(() -> deadline.waitForRetry("the second source")).doesNotThrowAnyException();
+  }
+
+  @Test
   void attemptsThatAllFailAfterProgressEnd() {
     RetryDeadline deadline = new RetryDeadline(Duration.ofMillis(200), _ -> {});
 
