@@ -7,6 +7,7 @@ import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.DigestReport.State;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,10 +77,29 @@ public final class StateVerifier {
     } catch (AdminException _) {
       // The poller timed out. The members that are still pending make the result incomplete.
     }
+    discardReportsOfNewGenerations(view, reports);
     List<MemberDigest> members = new ArrayList<>();
     reports.forEach((name, report) -> members.add(new MemberDigest(name, report)));
     return new GroupDigests(
         group, compareReports(reports.values(), witnesses), marker.index(), members, witnesses);
+  }
+
+  /** A member can find damage, be rebuilt and apply the marker again between two polls. */
+  private void discardReportsOfNewGenerations(
+      GroupView initialView, Map<MemberName, DigestReport> reports) {
+    GroupView finalView = client.observeGroup(initialView.group());
+    reports.replaceAll((name, report) ->
+        report.state() == State.COMPUTED
+                && !findGenerations(initialView, name).equals(findGenerations(finalView, name))
+            ? DigestReport.ofUnavailable(
+                report.index(), "it stopped, restarted or was rebuilt during the verification")
+            : report);
+  }
+
+  private static Optional<List<GenerationId>> findGenerations(GroupView view, MemberName name) {
+    return view.getObservation(name)
+        .findCore(view.group())
+        .map(core -> core.report().generations());
   }
 
   private DigestReport appendMarker(GroupView view) {

@@ -1,7 +1,9 @@
 package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
@@ -11,9 +13,11 @@ import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,34 @@ class VerifyFilesTest {
     cluster.getRun(leader).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
     cluster.awaitGroup(GroupStatus::healthy);
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  /** The rebuilt member applies the marker again, and has intact files by the next poll. */
+  @Test
+  void reportsAMemberThatIsRebuiltBetweenTwoPolls() throws Exception {
+    cacheAllRecords(0, "1s");
+    AtomicBoolean isDamaged = new AtomicBoolean();
+    Poller poller =
+        new Poller(
+            Duration.ofMinutes(2),
+            awaited -> {
+              if (!isDamaged.getAndSet(true)) {
+                assertThatNoException().isThrownBy(this::damageLeaderAndAwaitRebuild);
+              }
+            });
+    Thread.sleep(Duration.ofSeconds(1)); // The poller reports progress from then on.
+
+    StateVerifier.GroupDigests digests =
+        new StateVerifier(cluster.getAdmin(), () -> poller).verifyGroup(InProcessCluster.GROUP);
+
+    assertThat(isDamaged).isTrue();
+    assertThat(digests.verdict()).isEqualTo(StateVerifier.Verdict.INCOMPLETE);
+  }
+
+  private void damageLeaderAndAwaitRebuild() throws Exception {
+    damageFirstFile(leader, "store", "CURRENT");
+    cluster.getRun(leader).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+    cluster.awaitGroup(GroupStatus::healthy);
   }
 
   @Test
