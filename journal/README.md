@@ -113,3 +113,4 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [hour-of-churn](hour-of-churn.md): An hour of scheduler faults
 - [history-checker](history-checker.md): Checking every operation of a large history
 - [independent-check](independent-check.md): The audit, and what it found
+- [promise-conflicts](promise-conflicts.md): Statements of the manual that contradicted each other

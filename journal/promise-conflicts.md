@@ -1,0 +1,30 @@
+# Statements of the manual that contradicted each other
+
+A review of build ad7e6fde listed the places where one page promised more than another. Each was treated as a bug in the product.
+
+## The product now keeps the stronger statement
+
+| Promise | Exception that is gone |
+| --- | --- |
+| Three intact disks suffice | A [damaged witness](bugs/rolled-back-witness.md) counted against the bound |
+| A refused write stops those behind it | They [ran after a pause](bugs/pipeline-hole.md), or after a slot had returned |
+| Versions rise after `force-recover` | They [fell](bugs/version-after-lost-claim.md) if the lost entries had a move or a claim |
+| A slot has one owner | A [partial claim](bugs/delayed-move-after-claim.md) of a move's slots was not shown to be safe |
+| The Java client applies a call once | A [short token window](bugs/client-resends-after-deadline.md) could end before the call's timeout |
+
+## No system can keep the stronger statement
+
+| Statement | Why not |
+| --- | --- |
+| No zombie serves, and every rollback is caught | [Copies behind a partition](bugs/copies-of-a-group-serve.md) equal a restarted group. For the same reason, a recovery cannot tell a recent copy from a voter's own volume. |
+| An intact disk counts wherever it is | [Nothing can read one](bugs/detached-intact-volume.md) that is attached to no process. |
+| A planned handover gives every write its reply | If the successor crashes or is cut off after a write was forwarded, the former leader cannot know the outcome. That is the unplanned loss of a leader, for which the manual allows `UNKNOWNOUTCOME`. |
+| A replica rejoins on any volume | On another member's volume it would have to overwrite what may be the last copy of a write. It refuses, and offers that volume to its group. |
+| A cluster starts at any addresses | Processes that know no address of each other cannot meet. A current address file or DNS suffices. |
+| Only expiry depends on wall clocks | Certificates expire too. Ignoring their validity would admit an expired one. Such a member counts as down, which the guarantees cover. |
+| The probe requires a spare voter | A group of three has none after any stop, so no member could ever be stopped. The probe and the command share `StopSafety`. |
+| A move needs space on all of the target's volumes | A stopped replica can start on any volume, so there is none to measure. On a small one it waits for space, and the others serve. |
+| Any second can be restored | Entries that no archiver copied before the log dropped them exist nowhere. Keeping them without a limit would let a stopped archiver fill every disk. Such a time is refused. |
+| The guarantees hold during an upgrade from 0.1.0 | A process of a released build cannot be changed. |
+
+A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](../docs/performance.md).
