@@ -15,7 +15,9 @@ A check of the next entry alone was rejected, because an idle group has none. So
 
 **Cost.** 16 more bytes in a request, only in group format 5; `mark` and `archive_branch` in a manifest. Earlier builds restore such a backup, but refuse its later times. Speed was not measured.
 
-**Limit.** Entries before format 5 have no mark. There, the archiver detects a rollback only while the log is shorter than the archive, or if the terms differ. Comparing the last archived entry again would not cover a backup without an archive, and was not built.
-`MarkSequenceTest.aBackupOfLostEntriesWithoutMarksIsNotContinued` is expected to fail.
+**Before format 5.** Those entries have no mark, so the same loss remained until `finalize-upgrade`. The logged clock identifies them instead, which needs nothing new from the leader. On each new connection, the archiver
+reads its last data entry again and compares the clocks. Without one, and for a backup that is ahead, the entry at the backup's position must not be from after the backup. A replay compares the clock of the backup with that of the archive. That costs one request for each connection and backup.
 
-**Tests.** `RestoreCompletenessTest.aRollbackOfAllVolumesDoesNotMixTwoLogs` and `MarkSequenceTest`.
+**Limit.** Without marks, nothing is compared if no member has that entry any more, or if there is only a backup and the new entry at its position has no data. Starting a gap then was rejected: an idle group's last data entry can be compacted without any rollback.
+
+**Tests.** `MarkSequenceTest`, and in `RestoreCompletenessTest`, `aRollbackOfAllVolumesDoesNotMixTwoLogs` and `aRollbackOfAGroupWithoutMarksDoesNotMixTwoLogs`.

@@ -7,4 +7,5 @@
 - **Cause:** the key's owner replies `ASK` with an address of the emptied group. `CLUSTER SLOTS` cannot list a group without slots, and both libraries follow `ASK` only to a listed node.
 - **Fix:** none was attempted. The key's owner would have to relay the call, with replies of many megabytes, to the other group.
   By its source, redis-py would follow `MOVED`. But that changes the owner of the key's slot for all its callers, which can [drop their watches](redis-py-watch-loses-updates.md).
+  Listing the group in `CLUSTER SLOTS` with an empty range was rejected too: Redis documents no such range, and every client parses that reply.
 - **Test:** `ChangeFeedTest.ownerOfTheKeyAnswersTheCursorOfAnEmptiedGroup`, which is expected to fail.

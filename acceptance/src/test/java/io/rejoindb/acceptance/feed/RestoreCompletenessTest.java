@@ -48,6 +48,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -422,6 +423,37 @@ class RestoreCompletenessTest {
   void aRollbackOfAllVolumesDoesNotMixTwoLogs(boolean hasOnlyBackup, int newKeyCount)
       throws Exception {
     startCluster(1, Cli.getLauncher());
+    assertRollbackMixesNoLogs(hasOnlyBackup, newKeyCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
+  void aRollbackOfAGroupWithoutMarksDoesNotMixTwoLogs(boolean hasOnlyBackup) throws Exception {
+    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
+    assertRollbackMixesNoLogs(hasOnlyBackup, 60);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
+  void aRestartOfAGroupWithoutMarksIsNoRollback() throws Exception {
+    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
+    writeKeys("initial:", 5);
+    createBackup();
+    for (int round = 1; round <= 2; round++) {
+      cluster.killAll();
+      cluster.startAll();
+      cluster.waitUntilHealthy();
+      writeKeys(round + ":", 5);
+      Instant unarchivedTime = Instant.now();
+      Cli archiver = startArchiver();
+
+      assertThat(exportAt(unarchivedTime)).hasLineCount(5 + 5 * round);
+      archiver.getProcess().destroyForcibly().waitFor();
+    }
+  }
+
+  private void assertRollbackMixesNoLogs(boolean hasOnlyBackup, int newKeyCount) throws Exception {
     client.execute(Commands.set(LOW_KEY, "1"));
     cluster.killAll();
     Map<MemberName, Path> copies = new HashMap<>();

@@ -37,6 +37,12 @@ record ArchiveFrame(
     return count == 0 ? after : entries.get(count - 1).position();
   }
 
+  /** Returns a frame of only {@code entry}, which must be one of {@code entries}. */
+  ArchiveFrame selectEntry(LogEntry entry) {
+    LogPosition previous = getPosition(new LogIndex(entry.index().value() - 1));
+    return new ArchiveFrame(historyId, previous, List.of(entry), 0);
+  }
+
   byte[] encode() {
     int length = Encoder.computeSize(this, ArchiveFrame::writeContent);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + length);

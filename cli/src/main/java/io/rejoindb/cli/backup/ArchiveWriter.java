@@ -45,6 +45,7 @@ final class ArchiveWriter {
   private volatile boolean isDamaged;
   private LogPosition position;
   private EntryMark mark;
+  private @Nullable LoggedClockCheck lastClockCheck;
   private @Nullable SlotOwnership ownership;
   private @Nullable Path segment;
   private long segmentBytes;
@@ -70,7 +71,11 @@ final class ArchiveWriter {
       return startArchive(archive, LogIndex.ZERO, backup, logEnd);
     }
     ArchiveWriter writer =
-        new ArchiveWriter(archive, frames.getLast().getLastPosition(), archive.findLastMark());
+        new ArchiveWriter(archive, frames.getLast().getLastPosition(), EntryMark.NONE);
+    ArchiveFrame lastDataEntry = archive.findLastDataEntry();
+    if (lastDataEntry != null) {
+      writer.recordEntries(lastDataEntry);
+    }
     frames.forEach(writer.clock::recordFrame);
     return writer;
   }
@@ -152,12 +157,15 @@ final class ArchiveWriter {
     return new ArchiveRequest(archive.historyId(), position, mark);
   }
 
+  /** Returns null if the archive has had no data entry since its start. */
+  @Nullable LoggedClockCheck findClockCheck() {
+    return lastClockCheck == null ? null : lastClockCheck.extendTo(position.index());
+  }
+
   /** Appends the reply to {@link #createNextRequest}, and syncs it. Returns its size in bytes. */
   int appendReply(ArchiveReply reply) throws IOException {
     Path file = segment != null ? segment : createSegment();
     for (LogEntry entry : reply.entries()) {
-      EntryMark entryMark = LoggedState.readMark(entry);
-      mark = entryMark.isPresent() ? entryMark : mark;
       SlotOwnership changed = LoggedState.findOwnership(entry);
       if (changed != null) {
         writeOwnership(entry);
@@ -166,6 +174,7 @@ final class ArchiveWriter {
     }
     ArchiveFrame frame =
         new ArchiveFrame(archive.historyId(), position, reply.entries(), reply.coveredMillis());
+    recordEntries(frame);
     isClockSetBack = clock.recordFrame(frame);
     if (isClockSetBack) {
       // Later times may be ambiguous in a replay that starts before this frame.
@@ -186,6 +195,19 @@ final class ArchiveWriter {
         new SyncedEnd(file, end != null && end.segment().equals(file) ? end.frameCount() + 1 : 1);
     position = frame.getLastPosition();
     return bytes.length;
+  }
+
+  private void recordEntries(ArchiveFrame frame) {
+    LogPosition previous = frame.after();
+    for (LogEntry entry : frame.entries()) {
+      EntryMark entryMark = LoggedState.readMark(entry);
+      mark = entryMark.isPresent() ? entryMark : mark;
+      long clockMillis = LoggedState.readClockMillis(entry);
+      if (clockMillis != 0) {
+        lastClockCheck = new LoggedClockCheck(previous, clockMillis, clockMillis, entry.index());
+      }
+      previous = entry.position();
+    }
   }
 
   private Path createSegment() throws IOException {

@@ -9,7 +9,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
@@ -131,20 +130,20 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
     return files.isEmpty() ? LogIndex.ZERO : parseIndex(files.getLast());
   }
 
-  /** Returns the mark of the last data entry, if that follows {@link #findStartIndex}. */
-  EntryMark findLastMark() throws IOException {
+  /** Returns a frame of only the last data entry, if that follows {@link #findStartIndex}. */
+  @Nullable ArchiveFrame findLastDataEntry() throws IOException {
     LogIndex startIndex = findStartIndex();
     for (Path file : listSegmentsFrom(startIndex).reversed()) {
       for (ArchiveFrame frame : readSegment(file).frames().reversed()) {
         for (LogEntry entry : frame.entries().reversed()) {
           // The first entry of a term is empty, and has neither a clock nor a mark.
           if (LoggedState.readClockMillis(entry) != 0) {
-            return entry.index().isAfter(startIndex) ? LoggedState.readMark(entry) : EntryMark.NONE;
+            return entry.index().isAfter(startIndex) ? frame.selectEntry(entry) : null;
           }
         }
       }
     }
-    return EntryMark.NONE;
+    return null;
   }
 
   /**
@@ -238,17 +237,16 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
    * Applies the entries that follow the state of {@code store}, up to the first one after {@code
    * timeMillis}. It reads on, to detect a correction of the clock that has passed that time.
    *
-   * @param mark that of the last data entry in {@code store}
+   * @param marks starts at the last entry of {@code store}
    * @param laterIndex an index that is known to be from after {@code timeMillis}, or null to read
    *     to the end
    * @return null, or the reason why the archive does not determine the state at that time
    */
   @Nullable AdminException replayEntries(
-      StateStore store, EntryMark mark, long timeMillis, @Nullable LogIndex laterIndex)
+      StateStore store, MarkSequence marks, long timeMillis, @Nullable LogIndex laterIndex)
       throws IOException {
     LogIndex index = store.getAppliedState().position().index();
     ReplayBoundary boundary = new ReplayBoundary(timeMillis);
-    MarkSequence marks = new MarkSequence(index, mark);
     String damage = null;
     for (Path file : listSegmentsFrom(index)) {
       Segment segment = readSegment(file);

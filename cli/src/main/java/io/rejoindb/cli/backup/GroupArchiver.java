@@ -12,6 +12,7 @@ import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
@@ -46,6 +47,9 @@ final class GroupArchiver {
   /** A backup that the leader at one connection has confirmed to be a prefix of its log. */
   private record ConfirmedBackup(GroupBackup backup, long connectionId) {}
 
+  /** Likewise for the entries of an archive. */
+  private record ConfirmedArchive(ArchiveWriter writer, long connectionId) {}
+
   private final Path backups;
   private final GroupId group;
   private final ArchiveCoverage coverage;
@@ -54,6 +58,7 @@ final class GroupArchiver {
   private final Supplier<GroupView> groupObserver;
   private volatile @Nullable ArchiveWriter writer;
   private @Nullable ConfirmedBackup confirmedBackup;
+  private @Nullable ConfirmedArchive confirmedArchive;
 
   /** The latest backup when the group's clock was last set back. Its time may be wrong. */
   private volatile @Nullable GroupBackup outdatedBackup;
@@ -129,6 +134,9 @@ final class GroupArchiver {
     if (isBackupAhead && reply != null && reply.logEnd() == null) {
       reply = confirmBackup(log, requireNonNull(latestBackup), reply);
     }
+    if (current != null && !request.mark().isPresent() && reply != null && reply.logEnd() == null) {
+      reply = confirmUnmarkedArchive(log, current, latestBackup, reply);
+    }
     if (reply == null) {
       reportState("waiting for a leader");
       return MAX_POLL_DELAY;
@@ -198,11 +206,55 @@ final class GroupArchiver {
       return reply;
     }
     ArchiveReply confirmation = fetchReply(log, backup.createNextRequest());
-    if (confirmation == null || confirmation.failure() == Failure.OTHER_HISTORY) {
-      return confirmation;
+    if (isConfirmation(confirmation)) {
+      confirmation =
+          checkLoggedClock(log, backup.historyId(), LoggedClockCheck.ofBackup(backup), reply);
     }
-    confirmedBackup = expected;
-    return reply;
+    if (isConfirmation(confirmation)) {
+      confirmedBackup = expected;
+    }
+    return confirmation;
+  }
+
+  /**
+   * As {@link #confirmBackup}, for an archive whose requests have no mark for the leader to check.
+   */
+  private @Nullable ArchiveReply confirmUnmarkedArchive(
+      LogClient log, ArchiveWriter current, @Nullable GroupBackup backup, ArchiveReply reply) {
+    ConfirmedArchive expected = new ConfirmedArchive(current, log.getConnectionId());
+    if (expected.equals(confirmedArchive)) {
+      return reply;
+    }
+    LoggedClockCheck check = current.findClockCheck();
+    if (check == null && current.continuesBackup(backup)) {
+      check = LoggedClockCheck.ofBackup(requireNonNull(backup));
+    }
+    ArchiveReply confirmation =
+        checkLoggedClock(log, current.createNextRequest().historyId(), check, reply);
+    if (isConfirmation(confirmation)) {
+      confirmedArchive = expected;
+    }
+    return confirmation;
+  }
+
+  /**
+   * Returns a refusal if the log contradicts {@code check}, null without a leader, or else {@code
+   * reply}.
+   */
+  private static @Nullable ArchiveReply checkLoggedClock(
+      LogClient log, HistoryId historyId, @Nullable LoggedClockCheck check, ArchiveReply reply) {
+    if (check == null) {
+      return reply;
+    }
+    ArchiveReply overlap = log.fetchReply(new ArchiveRequest(historyId, check.after()));
+    if (overlap == null) {
+      return null;
+    }
+    return check.isContradictedBy(overlap.entries()) ? log.fetchReply(ArchiveRequest.PROBE) : reply;
+  }
+
+  private static boolean isConfirmation(@Nullable ArchiveReply reply) {
+    return reply != null && reply.failure() != Failure.OTHER_HISTORY;
   }
 
   private String describeBackup(

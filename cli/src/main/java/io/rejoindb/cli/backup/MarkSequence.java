@@ -7,19 +7,25 @@ import io.rejoindb.records.keyspace.LoggedState;
 
 /**
  * Checks by their marks that archived entries continue a backup. If the group was rolled back after
- * the backup, other entries can have the same terms and indexes.
+ * the backup, other entries can have the same terms and indexes. For entries without marks, it
+ * compares the logged clock.
  */
 final class MarkSequence {
   private final LogIndex backupIndex;
   private final EntryMark backupMark;
+  private final long backupClockMillis;
   private LogIndex lastIndex = LogIndex.ZERO;
 
   /** That of the last data entry up to {@link #lastIndex}, if it is known. */
   private EntryMark lastMark = EntryMark.NONE;
 
-  MarkSequence(LogIndex backupIndex, EntryMark backupMark) {
+  /** The logged clock of that entry, or 0. */
+  private long lastClockMillis;
+
+  MarkSequence(LogIndex backupIndex, EntryMark backupMark, long backupClockMillis) {
     this.backupIndex = backupIndex;
     this.backupMark = backupMark;
+    this.backupClockMillis = backupClockMillis;
   }
 
   /** Takes the next frame, and returns false if it contradicts the backup or an earlier frame. */
@@ -27,6 +33,7 @@ final class MarkSequence {
     boolean isConsistent = true;
     if (!frame.after().index().equals(lastIndex)) {
       lastMark = EntryMark.NONE;
+      lastClockMillis = 0;
       isConsistent = recordIndex(frame.after().index());
     }
     for (LogEntry entry : frame.entries()) {
@@ -38,6 +45,8 @@ final class MarkSequence {
                 || mark.number() == lastMark.number() + 1;
         lastMark = mark;
       }
+      long clockMillis = LoggedState.readClockMillis(entry);
+      lastClockMillis = clockMillis == 0 ? lastClockMillis : clockMillis;
       isConsistent &= recordIndex(entry.index());
     }
     return isConsistent;
@@ -49,6 +58,7 @@ final class MarkSequence {
       return true;
     }
     lastMark = lastMark.isPresent() ? lastMark : backupMark;
-    return lastMark.equals(backupMark);
+    return lastMark.equals(backupMark)
+        && (lastClockMillis == 0 || lastClockMillis == backupClockMillis);
   }
 }

@@ -8,7 +8,6 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.RecordScanner;
-import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.StoredRecord;
@@ -169,7 +168,7 @@ public final class RestoredStore implements AutoCloseable {
         time == null
             ? null
             : archive.replayEntries(
-                store, readMark(), time.toEpochMilli(), point.findLaterIndex(group));
+                store, createMarkSequence(), time.toEpochMilli(), point.findLaterIndex(group));
     try (RowSnapshot snapshot = openSnapshot()) {
       ownedSlots =
           OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
@@ -186,9 +185,12 @@ public final class RestoredStore implements AutoCloseable {
     }
   }
 
-  private EntryMark readMark() {
+  private MarkSequence createMarkSequence() {
     try (RowSnapshot snapshot = openSnapshot()) {
-      return Timeline.readLastMark(snapshot);
+      return new MarkSequence(
+          requireNonNull(store).getAppliedState().position().index(),
+          Timeline.readLastMark(snapshot),
+          LoggedState.readClockMillis(snapshot));
     }
   }
 

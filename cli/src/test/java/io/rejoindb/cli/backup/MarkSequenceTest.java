@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive has the entries of another writer at the positions of a backup's last entries. */
 class MarkSequenceTest {
@@ -39,9 +38,6 @@ class MarkSequenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Entries before group format 5 have no mark",
-      withExceptions = AssertionError.class)
   void aBackupOfLostEntriesWithoutMarksIsNotContinued() throws IOException {
     assertRollbackIsRefused(0, 0);
   }
