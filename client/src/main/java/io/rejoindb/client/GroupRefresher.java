@@ -44,7 +44,7 @@ final class GroupRefresher {
     markStale();
   }
 
-  private void markStale() {
+  void markStale() {
     if (!isStale) {
       isStale = true;
       deadlineNanos = System.nanoTime() + maxDelayNanos;

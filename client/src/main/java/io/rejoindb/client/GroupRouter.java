@@ -267,8 +267,23 @@ final class GroupRouter implements LeaderSearch.Listener {
     awaitingLeader.drainTo(consumer);
   }
 
+  /**
+   * A rollback of all groups would return the slot to this one, so its watermark must cover the
+   * release.
+   */
+  void onSlotReleased() {
+    refresher.markStale();
+  }
+
+  /** A group without slots may have been removed, so only its known leader is asked. */
+  void cancelRefreshIfSearching() {
+    if (search != null) {
+      cancelRefresh();
+    }
+  }
+
   /** Stops waiting for a watermark, because the group may never have a leader again. */
-  void cancelRefresh() {
+  private void cancelRefresh() {
     refresher.cancelRefresh();
   }
 

@@ -2,7 +2,6 @@ package io.rejoindb.client;
 
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +58,7 @@ final class SlotRouter {
       } else {
         // Only a listed group can tell the addresses of one without slots, or that it was removed.
         router.drainWaitingCalls(call -> routersBySlot[call.slot].route(call));
-        router.cancelRefresh();
+        router.cancelRefreshIfSearching();
       }
     });
   }
@@ -85,6 +84,12 @@ final class SlotRouter {
             range.groupId(),
             id -> new GroupRouter(context, groupCount, range, this, shedderFactory.get()));
     router.addMembers(range.members());
-    Arrays.fill(routersBySlot, range.firstSlot(), range.lastSlot() + 1, router);
+    for (int slot = range.firstSlot(); slot <= range.lastSlot(); slot++) {
+      GroupRouter formerOwner = routersBySlot[slot];
+      if (formerOwner != null && formerOwner != router) {
+        formerOwner.onSlotReleased();
+      }
+      routersBySlot[slot] = router;
+    }
   }
 }

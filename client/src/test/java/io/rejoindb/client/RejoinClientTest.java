@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routing, retries and failure types, against scripted servers. The first is the leader. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -85,6 +86,34 @@ class RejoinClientTest {
       assertThat(first.dataRequests).hasSize(2);
       assertThat(added.dataRequests).hasSize(2).first().isEqualTo(first.dataRequests.get(0));
       assertThat(added.sessionRequests).containsOnly(List.of("RJ.SESSION", "cluster", "7"));
+    }
+  }
+
+  /** After a rollback of all groups to before the move, only that watermark is checked. */
+  @Test
+  void watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots() throws Exception {
+    try (FakeServer added = new FakeServer()) {
+      first.commitIndex = 123;
+      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + added.getAddress()));
+
+      assertThat(client.execute(WRITE)).isOne();
+
+      waitUntil(() -> client.getWatermarks().contains(new Watermark(0, "history", 1, 123)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the watermark of a slot's present owner is checked",
+      withExceptions = AssertionError.class)
+  void rollbackToAnOwnerWithoutAWatermarkIsDetected() throws Exception {
+    try (FakeServer formerOwner = new FakeServer()) {
+      client.execute(WRITE);
+      waitUntil(() -> !client.getWatermarks().isEmpty());
+      listServers().forEach(server -> server.commitIndex = 1);
+      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + formerOwner.getAddress()));
+
+      assertThatThrownBy(() -> client.execute(READ)).hasMessageContaining("ROLLEDBACK");
     }
   }
 
