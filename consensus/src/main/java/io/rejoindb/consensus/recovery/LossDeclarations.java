@@ -3,6 +3,7 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.state.DeclarationTable;
@@ -12,6 +13,9 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from.
@@ -23,6 +27,13 @@ public final class LossDeclarations {
   private final EventEmitter events;
   private final DeclarationTable declarations;
   private final LogView log;
+
+  /**
+   * The committed generation of each declared member when its declaration arrived. A higher number
+   * is a readmission only if it has changed since, because the numbers restart if a name gets a
+   * seat again.
+   */
+  private final Map<MemberName, @Nullable Generation> initialGenerations = new TreeMap<>();
 
   public LossDeclarations(
       ReplicaState state,
@@ -44,6 +55,8 @@ public final class LossDeclarations {
         || isHeard(declaration)) {
       return RequestResult.reject(declaration.name() + " is running");
     }
+    Seat seat = findCommittedSeat(declaration.name());
+    initialGenerations.put(declaration.name(), seat == null ? null : seat.generation());
     if (isObsolete(declaration)) {
       return RequestResult.reject(
           "generation "
@@ -72,18 +85,21 @@ public final class LossDeclarations {
             other -> other.name().equals(declaration.name()) && other.report().representsMember());
   }
 
-  private boolean isObsolete(LossDeclaration declaration) {
+  private @Nullable Seat findCommittedSeat(MemberName name) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed == null) {
-      return false;
-    }
-    Seat seat = committed.membership().findSeat(declaration.name());
+    return committed == null ? null : committed.membership().findSeat(name);
+  }
+
+  private boolean isObsolete(LossDeclaration declaration) {
+    Seat seat = findCommittedSeat(declaration.name());
     if (seat == null) {
       return false; // This log may be older than the replace-member that added the name.
     }
     Generation generation = seat.generation();
     return generation != null
-        && (generation.number() > declaration.generation().number()
-            || (seat.isAbsent() && declaration.appliesTo(seat)));
+        && (declaration.appliesTo(seat)
+            ? seat.isAbsent()
+            : generation.number() > declaration.generation().number()
+                && !generation.equals(initialGenerations.get(seat.name())));
   }
 }

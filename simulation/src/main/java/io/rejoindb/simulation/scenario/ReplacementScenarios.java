@@ -85,7 +85,7 @@ final class ReplacementScenarios {
   /**
    * Cuts the power of {@code oldName}, gives its seat to {@code newName}, and returns its process.
    */
-  private static ReplicaProcess replaceMember(Script script, String oldName, String newName) {
+  static ReplicaProcess replaceMember(Script script, String oldName, String newName) {
     Group group = script.getGroup();
     ReplicaProcess replaced = script.listProcesses(oldName).getFirst();
     Member added =
