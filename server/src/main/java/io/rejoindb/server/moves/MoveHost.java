@@ -153,13 +153,10 @@ public final class MoveHost implements MovePort {
     LocalDisk disk = volume;
     LeaderHint leader = topology.findOwnLeader();
     if (request instanceof MoveRequest.MeasureSpace && disk != null) {
-      // The JDK reports 0 bytes for a directory that is gone, as while a volume is replaced.
+      // The measurement fails if this member is stopping, and has closed its volume.
       measureSpace(disk)
-          .thenAccept(space ->
-              callback.accept(
-                  space.availableBytes() > 0 || disk.resolve(".").toFile().getTotalSpace() > 0
-                      ? space
-                      : MoveReply.Status.UNAVAILABLE));
+          .whenComplete(
+              (space, _) -> callback.accept(space != null ? space : MoveReply.Status.UNAVAILABLE));
     } else if (request instanceof MoveRequest.MeasureSpace
         || leader == null
         || leader.name().equals(topology.getSelf().name())) {

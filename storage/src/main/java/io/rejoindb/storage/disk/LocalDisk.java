@@ -84,11 +84,15 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   /** Returns an absolute path that reaches {@code path} through the directory's descriptor. */
   public Path resolve(String path) {
+    checkOpen();
+    return handlePath.resolve(path);
+  }
+
+  private void checkOpen() {
     if (closed) {
       // The descriptor's number may already belong to another directory.
       throw new IllegalStateException("volume " + directory + " is closed");
     }
-    return handlePath.resolve(path);
   }
 
   /**
@@ -191,7 +195,10 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   @Override
   public long getAvailableBytes() {
-    return resolve(ROOT).toFile().getUsableSpace();
+    long availableBytes = resolve(ROOT).toFile().getUsableSpace();
+    // The result is 0 if another thread has closed the descriptor since resolve.
+    checkOpen();
+    return availableBytes;
   }
 
   /** Releases the lock. Everything that uses a path from {@link #resolve} must be closed first. */

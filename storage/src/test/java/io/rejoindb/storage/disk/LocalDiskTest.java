@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +23,24 @@ class LocalDiskTest {
   @BeforeEach
   void createDirectory() throws IOException {
     directory = Files.createDirectory(parent.resolve("volume"));
+  }
+
+  @Test
+  void measurementThatOverlapsCloseReportsNoFullDisk() throws Exception {
+    for (int round = 0; round < 300; round++) {
+      CompletableFuture<Void> measurement;
+      try (LocalDisk disk = LocalDisk.lock(directory)) {
+        CountDownLatch startLatch = new CountDownLatch(1);
+        measurement =
+            CompletableFuture.runAsync(() -> {
+              do {
+                startLatch.countDown();
+              } while (disk.getAvailableBytes() > 0);
+            });
+        startLatch.await();
+      }
+      assertThatThrownBy(measurement::join).hasCauseInstanceOf(IllegalStateException.class);
+    }
   }
 
   @Test
