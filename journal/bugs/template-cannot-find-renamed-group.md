@@ -1,11 +1,13 @@
-# With only an address template, commands cannot find a group whose members were all renamed
+# With only an address template, commands could not find a group whose members were all renamed
 
 **Found by** reading, while [`replace-member` with a template](replace-member-waits-with-template.md) was fixed.
 
-**How it shows.** Once no process with one of a group's initial names runs, `status` reports the serving group as unavailable.
+**Symptom.** Once no process with one of a group's initial names ran, commands reported the serving group as unavailable.
 
-**Cause.** A template resolves names, but cannot list them. `StatusCollector` learns the new names only from a membership that a known name reports.
+**Cause.** A template resolves names, but cannot list them. `StatusCollector` learned the new names only from a membership that a known name reports.
 
-**Partly fixed.** `status` of the whole cluster and `force-recover` [ask the other groups](force-recover-misses-successor.md) for the names. For a single group and for other commands, list the new names in an address file, as the runbook says.
+**Fix.** If no known process of a group answers, it also asks the member indexes below three times the group size. `status` of the whole cluster and `force-recover` [ask the other groups](force-recover-misses-successor.md) too. Otherwise a higher index needs an address file.
 
-**Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone`, expected to fail.
+**Cost.** Twice the group size in further requests for each silent group.
+
+**Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone`.

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +51,33 @@ final class StatusCollector {
    * that found another process than the seat's: the address file may be out of date.
    */
   List<GroupView> observeGroups(Collection<GroupId> groups) {
+    includeRunningSuccessors(observeConfiguredAddresses(groups));
     // Only a membership names the replacements whose addresses come from the template.
     observeConfiguredAddresses(groups)
         .forEach(view -> view.getSeats().forEach(seat -> includeName(seat.name())));
     List<GroupView> views = observeConfiguredAddresses(groups);
     observeTargets(views.stream().flatMap(view -> findSeatTargets(view).stream()));
     return views.stream().map(this::addSeatObservations).map(this::removeRetiredNames).toList();
+  }
+
+  /**
+   * A template lists no names. If no known process of a group answers, the next member indexes are
+   * asked, as many as two replacements of every member would use.
+   */
+  private void includeRunningSuccessors(List<GroupView> views) {
+    List<Target> candidates =
+        views.stream()
+            .filter(
+                view -> view.observations().stream().allMatch(process -> process.status() == null))
+            .flatMap(view ->
+                IntStream.range(layout.groupSize(), 3 * layout.groupSize())
+                    .mapToObj(index -> layout.getMemberName(view.group(), index)))
+            .map(name -> new Target(name, gateway.findAddress(name).orElse(null)))
+            .toList();
+    observeTargets(candidates.stream());
+    candidates.stream()
+        .filter(target -> requireNonNull(observations.get(target)).status() != null)
+        .forEach(target -> includeName(target.name()));
   }
 
   /** The template still resolves an initial name whose seat {@code replace-member} gave away. */

@@ -11,6 +11,7 @@ import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -34,19 +35,46 @@ public final class GroupUpdater {
   private final AdminClient client;
   private final Mode mode;
   private final long tokenWindowMillis;
+  private final GroupFormat targetFormat;
 
   private GroupUpdater(AdminClient client, Mode mode) {
+    this(client, mode, GroupFormat.LATEST);
+  }
+
+  private GroupUpdater(AdminClient client, Mode mode, GroupFormat targetFormat) {
+    this.targetFormat = targetFormat;
     this.client = client;
     this.mode = mode;
     this.tokenWindowMillis = client.getConfig().get(Settings.TOKEN_WINDOW).toMillis();
   }
 
   /**
-   * Activates the latest format in new groups. It waits for no member, since a witness may start
+   * Activates the cluster's format in new groups. It waits for no member, since a witness may start
    * later, and skips a group in which an earlier build runs.
    */
   static void initializeGroups(AdminClient client, List<GroupId> groups, Poller poller) {
-    new GroupUpdater(client, Mode.INITIALIZE).updateGroups(groups, poller);
+    new GroupUpdater(client, Mode.INITIALIZE, selectInitialFormat(client, groups))
+        .updateGroups(groups, poller);
+  }
+
+  /**
+   * Until another group has the latest format, {@code newGroups} get the earliest that can receive
+   * slots, so that a downgrade remains possible.
+   */
+  private static GroupFormat selectInitialFormat(AdminClient client, List<GroupId> newGroups) {
+    ClusterLayout layout = client.getConfig().getLayout();
+    if (layout.getBatches().getFirst().getGroups().containsAll(newGroups)) {
+      return GroupFormat.LATEST;
+    }
+    boolean isFinalized =
+        client
+            .observeGroups(
+                layout.getGroups().stream().filter(group -> !newGroups.contains(group)).toList())
+            .stream()
+            .flatMap(view -> view.getResponders().stream())
+            .flatMap(responder -> responder.observation().findConfiguration().stream())
+            .anyMatch(configuration -> GroupFormat.LATEST.equals(configuration.activeFormat()));
+    return isFinalized ? GroupFormat.LATEST : GroupFormat.SLOT_TAGS;
   }
 
   /**
@@ -113,7 +141,7 @@ public final class GroupUpdater {
           ? Optional.empty()
           : Optional.of(sendUpdate(view, leader, format, tokenWindowMillis));
     }
-    if (format.isAtLeast(GroupFormat.LATEST)) {
+    if (format.isAtLeast(targetFormat)) {
       return Optional.empty();
     }
     if (mode == Mode.FINALIZE_UPGRADE) {
@@ -128,7 +156,7 @@ public final class GroupUpdater {
         sendUpdate(
             view,
             leader,
-            GroupFormat.LATEST,
+            targetFormat,
             settings == null ? tokenWindowMillis : settings.tokenWindowMillis()));
   }
 
@@ -146,8 +174,8 @@ public final class GroupUpdater {
         .map(_ -> "has another records.token_window than " + client.getConfig().getFile());
   }
 
-  private static boolean isOutdated(Observation observation) {
-    return !observation.findSupportedFormat().orElseThrow().isAtLeast(GroupFormat.LATEST);
+  private boolean isOutdated(Observation observation) {
+    return !observation.findSupportedFormat().orElseThrow().isAtLeast(targetFormat);
   }
 
   private String sendUpdate(

@@ -8,6 +8,7 @@ import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -111,6 +112,31 @@ class GroupUpdaterTest {
             () -> GroupUpdater.applyConfig(cluster.client, FakeCluster.createPoller(Duration.ZERO)))
         .hasMessageContaining("run finalize-upgrade first");
     assertThat(cluster.sentActions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addedGroupGetsTheLatestFormatOnlyAfterTheFinalization(
+      boolean isFinalized, @TempDir Path clusterDirectory) throws IOException {
+    cluster =
+        FakeCluster.createHealthy(
+            clusterDirectory, new ClusterLayout("orders", 1, 5, 1).withAddedGroups(1));
+    GroupId addedGroup = new GroupId(1);
+    for (GroupId group : List.of(GROUP, addedGroup)) {
+      cluster.getProcesses(group).forEach(process -> configureProcess(process, 1, WINDOW_MILLIS));
+    }
+    if (isFinalized) {
+      finalizeUpgrade(Duration.ofMinutes(1));
+    }
+    cluster
+        .getProcesses(addedGroup)
+        .forEach(process -> configureProcess(process, 1, WINDOW_MILLIS));
+
+    GroupUpdater.initializeGroups(
+        cluster.client, List.of(addedGroup), FakeCluster.createPoller(Duration.ofMinutes(1)));
+
+    assertThat(cluster.getProcess("orders-1-0").configuration.activeFormat())
+        .isEqualTo(isFinalized ? GroupFormat.LATEST : GroupFormat.SLOT_TAGS);
   }
 
   private void assertFinalizationWaits(String expectedReason) {

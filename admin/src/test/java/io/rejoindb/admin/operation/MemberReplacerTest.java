@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberReplacerTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -75,9 +74,6 @@ class MemberReplacerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a process with an initial name tells a command the new names",
-      withExceptions = AssertionError.class)
   void findsARenamedGroupThroughTheAddressTemplateAlone() throws IOException {
     FakeCluster cluster = createRenamedGroup();
 
