@@ -50,7 +50,9 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
     return epoch < otherEpoch
         && epoch % GENERATION_STEP < ADOPTION_EPOCH_STEP
         && otherEpoch % GENERATION_STEP >= ADOPTION_EPOCH_STEP
-        && !(followsConfirmation(epoch) && followsConfirmation(otherEpoch));
+        // A confirmation in a generation above 0 may have skipped the adopter, after the adoption.
+        && !(followsConfirmation(epoch)
+            && (getGeneration(epoch) > 0 || followsConfirmation(otherEpoch)));
   }
 
   public static long getGeneration(long epoch) {

@@ -165,6 +165,50 @@ class ReturnedGroupTest {
     assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
   }
 
+  @Test
+  void returnedClaimantHoldsSlotsThatWereConfirmedWithoutIt() {
+    confirmSlotsWithoutTheirClaimant();
+
+    assertThat(third.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+  }
+
+  @Test
+  void resolutionEndsADisputeThatTheLostGroupHadReported() {
+    confirmSlotsWithoutTheirClaimant();
+    cluster.isolateGroups(lost, third);
+
+    RequestResult result =
+        cluster.awaitResult(
+            callback -> first.mover.resolveDisputes(List.of(lost.id, third.id), callback));
+    assertThat(result.accepted()).isTrue();
+    assertThat(first.call("GET {t}")).isEqualTo("confirmed");
+  }
+
+  /** No hint of the claim survives, so the claim and the confirmation start the same generation. */
+  private void confirmSlotsWithoutTheirClaimant() {
+    cluster.isolateGroups(lost);
+    assertThat(third.claimSlots(SLOTS, lost.id).accepted()).isTrue();
+    cluster.isolateGroups(lost, third);
+    first.forceRecover(initialEntryCount);
+    assertThat(first.claimSlots(SlotSet.EMPTY, lost.id, third.id).accepted()).isTrue();
+    first.call("SET {t} confirmed");
+    cluster.isolateGroups(lost);
+    first.publishHints();
+    third.publishHints();
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void restoredGroupDoesNotWaitForAGroupThatItsBackupLacks() {
+    first.forceRecover(first.replica.log.size());
+    cluster.finishMoves();
+    cluster.groups.remove(third);
+    cluster.groups.forEach(group -> group.restoreBackup(group.replica.log.size()));
+
+    first.forceRecover(first.replica.log.size());
+    assertThat(first.call("INCR {s}")).isEqualTo("1");
+  }
+
   /** Recovers {@code source} from {@code entryCount} entries, and then from its present log. */
   private void moveSlotsInASiblingHistory(Group source, int entryCount) {
     SteppedReplica longerLog = source.replica;

@@ -84,6 +84,12 @@ final class DisputeMonitor {
     context.writer.setDisputedSlots(disputed);
   }
 
+  /** Discards the last reports of {@code lostGroups}. One that returns reports again. */
+  void removeReports(List<GroupId> lostGroups) {
+    lostGroups.forEach(reportedSlotsByGroup::remove);
+    updateDisputes();
+  }
+
   private void pollGroup(GroupId group) {
     if (!hintedSlotsByGroup.containsKey(group)) {
       polledGroups.remove(group);

@@ -17,11 +17,26 @@ final class GroupIdLimitRow {
 
   /** Raises the stored limit to at least {@code limit}, and returns the result. */
   static int raiseLimit(KeyspaceWriter keyspace, int limit) {
-    byte[] row = SlotRows.readRow(keyspace, KEY);
-    int storedLimit = row == null ? 0 : ByteBuffer.wrap(row).getInt();
+    int storedLimit = readLimit(keyspace);
     if (limit > storedLimit) {
-      SlotRows.insertRow(keyspace, KEY, ByteBuffer.allocate(Integer.BYTES).putInt(limit).array());
+      writeLimit(keyspace, limit);
     }
     return Math.max(limit, storedLimit);
+  }
+
+  /** A restored cluster can lack groups that the original had added, and had given no slots. */
+  static void lowerLimit(KeyspaceWriter keyspace, int limit) {
+    if (limit < readLimit(keyspace)) {
+      writeLimit(keyspace, limit);
+    }
+  }
+
+  private static int readLimit(KeyspaceWriter keyspace) {
+    byte[] row = SlotRows.readRow(keyspace, KEY);
+    return row == null ? 0 : ByteBuffer.wrap(row).getInt();
+  }
+
+  private static void writeLimit(KeyspaceWriter keyspace, int limit) {
+    SlotRows.insertRow(keyspace, KEY, ByteBuffer.allocate(Integer.BYTES).putInt(limit).array());
   }
 }

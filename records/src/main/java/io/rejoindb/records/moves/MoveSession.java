@@ -51,20 +51,27 @@ final class MoveSession {
   /** Must be called before the session's first entry. */
   void start() {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
+    boolean isRestoring =
+        keyspace.startsHistory() && context.writer.getSession().history().isRestored();
+    if (isRestoring) {
+      context
+          .writer
+          .openQueue()
+          .addTask(_ -> GroupIdLimitRow.lowerLimit(keyspace, context.port.getGroupIdLimit()));
+    }
     if (keyspace.startsHistory()
         && keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
         && context.getGroupIdLimit() > 1) {
       OwnershipConfirmer.startHistory(keyspace, context.writer.getSession().history());
       context.storeGroupIdLimit(() -> {});
-      if (context.writer.getSession().history().isRestored()) {
+      if (isRestoring) {
         context.writer.openQueue().addTask(Retirement::cancelRetirement);
         context.writer.openQueue().addTask(AnnouncedVersionRow::advanceRange);
       }
     } else {
       updateDrivers();
     }
-    if (keyspace.getOwnership().getOwnedSlots().isEmpty()
-        && !(keyspace.startsHistory() && context.writer.getSession().history().isRestored())) {
+    if (keyspace.getOwnership().getOwnedSlots().isEmpty() && !isRestoring) {
       context
           .writer
           .openQueue()
@@ -197,6 +204,7 @@ final class MoveSession {
     Consumer<RequestResult> onResolved =
         result -> {
           if (result.accepted()) {
+            disputeMonitor.removeReports(lostGroups);
             claimSlots(
                 SlotSet.EMPTY,
                 lostGroups,
