@@ -310,3 +310,7 @@ In seed 954041290, an `RJ.ONCE` retry got the reply of an earlier, expired run o
 to its group after the token had expired and run again there, and the lookup found it first. A result with a slot is always the newer one, and is now preferred.
 
 Each long run with moves has found something new, so more may remain.
+
+Seed 53353 did not converge because of the model. A forced history commits its inherited entries again, and `FaultBound` took the old membership among them for the repair of a member that was absent.
+With a second member wiped, it still counted one damaged member of three, so the operator did nothing. Only entries of the forced history's own terms now repair a member, and the seed converges after the same damage.
+The first guess, that the operator should detach more volumes, changed nothing and was undone.

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.CoreHost;
@@ -61,7 +62,9 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
    */
   private final Set<Integer> seatsDamagedSinceForce = new HashSet<>();
 
-  private final Set<HistoryId> forcedHistories = new HashSet<>();
+  /** The first term of each forced history. Its entries of earlier terms predate the force. */
+  private final Map<HistoryId, Term> forcedHistories = new HashMap<>();
+
   private boolean excessTolerated;
 
   FaultBound(
@@ -211,7 +214,8 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     History history = coordinator.getStorage().getHistory();
     boolean forced =
         history != null && history.epoch() > 0 && !committedLog.hasCommitted(history.id());
-    if (history != null && forced && forcedHistories.add(history.id())) {
+    if (history != null && forced && !forcedHistories.containsKey(history.id())) {
+      forcedHistories.put(history.id(), coordinator.getStatus().report().term());
       seatsDamagedSinceForce.clear();
     }
     // The operator accepted the damage before the force, but not what followed it.
@@ -243,6 +247,9 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
 
   @Override
   public void onEntryCommitted(HistoryId history, LogPosition position, Membership membership) {
+    if (position.term().compareTo(forcedHistories.getOrDefault(history, position.term())) < 0) {
+      return;
+    }
     for (int i = 0; i < seats.size(); i++) {
       Seat seat = membership.seats().get(i);
       if (seats.get(i).isDamaged() && seat.isVoter()) {
