@@ -10,7 +10,10 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | A refused write stops those behind it | They [ran after a pause](bugs/pipeline-hole.md), or after a slot had returned |
 | Versions rise after `force-recover` | They [fell](bugs/version-after-lost-claim.md) if the lost entries had a move or a claim |
 | A slot has one owner | A [partial claim](bugs/delayed-move-after-claim.md) of a move's slots was not shown to be safe |
-| The Java client applies a call once | A [short token window](bugs/client-resends-after-deadline.md) could end before the call's timeout |
+
+## Open
+
+A `token_window` may still be [shorter than a Java call's timeout](bugs/client-resends-after-deadline.md).
 
 ## No system can keep the stronger statement
 
