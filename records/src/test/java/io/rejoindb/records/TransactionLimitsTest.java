@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of a transaction count its result and its reply, not its intermediate states. */
 class TransactionLimitsTest {
@@ -148,6 +149,56 @@ class TransactionLimitsTest {
 
     assertThat(TestConnection.format(replies.getFirst())).contains("not an integer");
     assertThat(TestConnection.format(replies.getLast())).doesNotContain("not an integer");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The read limit replaces a stored reply",
+      withExceptions = AssertionError.class)
+  void retryGetsTheFirstReplyAtTheReadLimit() {
+    replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
+    replica.call("COPY {t}a {t}b");
+    String once = "RJ.ONCE {t} token GETDEL {t}b";
+    String firstReply = replica.call(once);
+    List<String> commands = new ArrayList<>(Collections.nCopies(40, "INCR {t}a"));
+    commands.add(once);
+
+    String retryReply = TestConnection.format(runTransaction(commands).getLast());
+
+    assertThat(retryReply.equals(firstReply)).as("%.80s", retryReply).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The read limit replaces a stored reply",
+      withExceptions = AssertionError.class)
+  void retryWhoseReplyATransactionCannotHoldIsNotReportedAsRejected() {
+    replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
+    String once = "RJ.ONCE {t} token GETDEL {t}a";
+    String smallOnce = "RJ.ONCE {t} small INCR {t}b";
+    replica.call(once);
+    replica.call(smallOnce);
+    List<String> commands = new ArrayList<>(Collections.nCopies(40, once));
+    commands.add(smallOnce);
+
+    List<Reply> replies = runTransaction(commands);
+
+    assertThat(TestConnection.format(replies.get(39))).startsWith("UNKNOWNOUTCOME");
+    assertThat(TestConnection.format(replies.get(40))).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The error of an oversized reply is not stored",
+      withExceptions = AssertionError.class)
+  void retryGetsTheErrorOfAReplyThatWasTooLargeToStore() {
+    replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
+    String once = "RJ.ONCE {t} token RJ.TXN {t} DO 2 INCR {t}b DO 4 MGET {t}a {t}a {t}a";
+    String error = replica.call(once);
+    replica.call("DEL {t}a");
+
+    assertThat(replica.call(once)).isEqualTo(error).startsWith("ERR the request writes");
+    assertThat(replica.call("EXISTS {t}b")).isEqualTo("0");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No write of a pipeline is applied behind one that was refused. */
 class PipelineRefusalTest extends FrontendTestBase {
@@ -155,6 +156,20 @@ class PipelineRefusalTest extends FrontendTestBase {
     assertThat(listCodes(client.callAll("SET a 2", "SET b 1"))).containsExactly("-MOVED", "OK");
 
     assertThat(reconnectAfterClose().callAll("GET a", "GET b")).containsExactly("nil", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only writes repeat an earlier redirection",
+      withExceptions = AssertionError.class)
+  void redirectsAReadBehindAWriteToAReturnedSlot() throws Exception {
+    startLeader();
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    Thread.sleep(300);
+    acquireAllSlots();
+
+    assertThat(listCodes(client.callAll("SET a 2", "GET a", "GET b")))
+        .containsExactly("-MOVED", "-MOVED", "nil");
   }
 
   @ParameterizedTest
