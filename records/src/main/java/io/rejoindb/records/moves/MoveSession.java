@@ -52,7 +52,8 @@ final class MoveSession {
   void start() {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     boolean isRestoring =
-        keyspace.startsHistory() && context.writer.getSession().history().isRestored();
+        context.writer.getKeyspace().startsHistory()
+            && context.writer.getSession().history().isRestored();
     if (isRestoring) {
       context
           .writer
