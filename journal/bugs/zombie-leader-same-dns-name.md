@@ -13,6 +13,7 @@ an address, either hands over the leadership, whichever way the record points. A
 
 A test of this fix broke it with a replacement that waits for the volume's lock, and so has no peer port, and with a record that is only removed. A leader now also hands over after two checks that found a
 closed port, or no record while a peer's name resolves. It must have reached itself once before, or a network without hairpin routing would make every leader hand over for good.
+That condition [left a gap](record-removed-before-first-check.md).
 
 A second test broke that with a name that leads to a host without a route, or to another member. Both now count. TLS failures and handshake timeouts do not: they can affect all members at once.
 

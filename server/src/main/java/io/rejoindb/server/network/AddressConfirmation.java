@@ -6,21 +6,26 @@ import io.rejoindb.server.transport.PeerTransport;
 import io.rejoindb.server.transport.ProcessInfo;
 import io.rejoindb.server.transport.Purpose;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Has the peers connect to this process's advertised address, until one has succeeded. Consensus
- * needs only outbound connections, so nothing else notices a wrong address or a firewall. Runs on
- * the event loop.
+ * Has the peers connect to this process's advertised address, until one has succeeded, and again on
+ * request. Consensus needs only outbound connections, so nothing else notices a wrong address or a
+ * firewall. Runs on the event loop.
  */
 final class AddressConfirmation {
   /** The first round may have been too short for a connection. */
   private static final int UNREACHABLE_ROUND_COUNT = 3;
 
+  /** A busy machine must not lose the leadership over a few slow handshakes. */
+  private static final int UNREACHABLE_RENEWAL_ROUND_COUNT = 5;
+
   private final PeerTransport transport;
   private final Runnable onChanged;
   private final Consumer<String> problemLog;
   private boolean isConfirmed;
+  private boolean isPending = true;
   private int failedRoundCount;
 
   AddressConfirmation(PeerTransport transport, Runnable onChanged, Consumer<String> problemLog) {
@@ -36,12 +41,15 @@ final class AddressConfirmation {
   }
 
   Reachability getReachability() {
-    if (isConfirmed) {
-      return Reachability.REACHABLE;
+    if (failedRoundCount >= getMaxRoundCount()) {
+      return Reachability.UNREACHABLE;
     }
-    return failedRoundCount < UNREACHABLE_ROUND_COUNT
-        ? Reachability.UNCONFIRMED
-        : Reachability.UNREACHABLE;
+    return isConfirmed ? Reachability.REACHABLE : Reachability.UNCONFIRMED;
+  }
+
+  /** Makes the next rounds ask for another connection. The last one counts until they fail. */
+  void requestRenewal() {
+    isPending = true;
   }
 
   /** A peer on an earlier protocol cannot check, and takes any address for reachable. */
@@ -49,19 +57,26 @@ final class AddressConfirmation {
     Frame request = new Frame.AddressCheckRequest();
     if (!link.supports(request)) {
       markConfirmed();
-    } else if (!isConfirmed) {
+    } else if (isPending) {
       link.write(request);
       link.flush();
     }
   }
 
-  /** Ends a round of requests, and starts the next. */
-  void repeatRequests(Collection<Link> links) {
-    if (isConfirmed || links.isEmpty()) {
+  /**
+   * Ends a round of requests, and starts the next. A silent peer shows nothing about the address.
+   */
+  void repeatRequests(Collection<Link> allLinks) {
+    List<Link> links =
+        isPending ? allLinks.stream().filter(link -> !link.isSilent()).toList() : List.of();
+    if (links.isEmpty()) {
       return;
     }
-    links.forEach(this::requestCheck);
-    if (++failedRoundCount == UNREACHABLE_ROUND_COUNT) {
+    // Without hairpin routing the renewals never end, so each begins with a single peer.
+    int peerCount = isConfirmed && failedRoundCount == 0 ? 1 : links.size();
+    failedRoundCount++;
+    links.stream().limit(peerCount).forEach(this::requestCheck);
+    if (failedRoundCount == getMaxRoundCount()) {
       problemLog.accept(
           "no peer can connect to the advertised address "
               + transport.getSelf().address()
@@ -77,9 +92,13 @@ final class AddressConfirmation {
   }
 
   private void markConfirmed() {
-    if (!isConfirmed) {
-      isConfirmed = true;
-      onChanged.run();
-    }
+    isConfirmed = true;
+    isPending = false;
+    failedRoundCount = 0;
+    onChanged.run();
+  }
+
+  private int getMaxRoundCount() {
+    return isConfirmed ? UNREACHABLE_RENEWAL_ROUND_COUNT : UNREACHABLE_ROUND_COUNT;
   }
 }

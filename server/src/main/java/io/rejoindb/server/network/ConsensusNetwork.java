@@ -92,6 +92,9 @@ public final class ConsensusNetwork {
     long ownAddressMillis = OwnAddressMonitor.CHECK_INTERVAL_MILLIS;
     eventLoop.scheduleWithFixedDelay(
         () -> {
+          if (ownAddressMonitor.isInconclusive()) {
+            addressConfirmation.requestRenewal();
+          }
           addressConfirmation.repeatRequests(links.values());
           checkOwnAddress();
         },

@@ -160,6 +160,11 @@ final class Link {
     return isConnected() && connections.getFirst().monitor().isStalled();
   }
 
+  /** Returns whether nothing has arrived on the connection in use since a ping. */
+  boolean isSilent() {
+    return isConnected() && connections.getFirst().monitor().isSilentSincePing();
+  }
+
   /** Runs one check of the connection in use, and returns whether it has become stalled. */
   boolean checkDelivery() {
     boolean wasStalled = isStalled();

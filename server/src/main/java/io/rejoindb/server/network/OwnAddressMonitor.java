@@ -23,14 +23,23 @@ final class OwnAddressMonitor {
   static final long CHECK_INTERVAL_MILLIS = 2000;
   private static final int LOST_FAILURE_COUNT = 2;
 
+  private enum Result {
+    NO_FAILURE,
+    /** The name leads to no process of this member, at least from this host. */
+    DIAL_FAILED,
+    /** The name does not resolve, while a peer's does. */
+    RECORD_MISSING
+  }
+
   private final PeerTransport transport;
   private final Consumer<Channel> onConnected;
   private final Runnable onChecked;
   private boolean isChecking;
 
-  /** Without it a failure shows nothing: some networks never lead a process to itself. */
+  /** Without it a failed dial proves nothing: some networks never lead a process to itself. */
   private boolean hasReachedItself;
 
+  private boolean isInconclusive;
   private int failureCount;
 
   OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected, Runnable onChecked) {
@@ -39,9 +48,14 @@ final class OwnAddressMonitor {
     this.onChecked = onChecked;
   }
 
-  /** Returns whether the name, which once led to this process, leads to none of this member. */
+  /** Returns whether the name has no record, or no longer leads to a process of this member. */
   boolean isLost() {
     return failureCount >= LOST_FAILURE_COUNT;
+  }
+
+  /** Returns whether the last check failed in a way that only the peers can confirm. */
+  boolean isInconclusive() {
+    return isInconclusive;
   }
 
   /**
@@ -57,24 +71,24 @@ final class OwnAddressMonitor {
     isChecking = true;
     transport
         .isResolvable(own.host())
-        .thenCompose(isResolvable -> isResolvable ? dialOwnAddress() : resolvesAny(peerAddresses))
+        .thenCompose(
+            isResolvable -> isResolvable ? dialOwnAddress() : checkPeerRecords(peerAddresses))
         .thenAccept(this::finishCheck);
   }
 
-  /** Returns whether the name leads to no process of this member. */
-  private CompletableFuture<Boolean> dialOwnAddress() {
+  private CompletableFuture<Result> dialOwnAddress() {
     ProcessInfo self = transport.getSelf();
     CompletableFuture<Channel> connection = new CompletableFuture<>();
-    CompletableFuture<Boolean> isUnreachable =
+    CompletableFuture<Result> result =
         connection.handle((channel, failure) -> {
           if (failure == null) {
             onConnected.accept(channel);
           }
           hasReachedItself |= PeerTransport.isSameProcess(failure);
-          return isUnreachable(failure);
+          return isUnreachable(failure) ? Result.DIAL_FAILED : Result.NO_FAILURE;
         });
     transport.connect(Purpose.CONSENSUS, self.name(), self.address(), connection);
-    return isUnreachable;
+    return result;
   }
 
   /** A TLS failure or a handshake timeout does not count, since it may affect every member. */
@@ -86,18 +100,20 @@ final class OwnAddressMonitor {
   }
 
   /** Tells a removed record from an outage of DNS, in which no other leader would be better. */
-  private CompletableFuture<Boolean> resolvesAny(List<Address> addresses) {
+  private CompletableFuture<Result> checkPeerRecords(List<Address> addresses) {
     return addresses.stream()
         .filter(OwnAddressMonitor::hasHostName)
         .map(address -> transport.isResolvable(address.host()))
         .reduce(
             CompletableFuture.completedFuture(false),
-            (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+            (first, second) -> first.thenCombine(second, Boolean::logicalOr))
+        .thenApply(resolvesAny -> resolvesAny ? Result.RECORD_MISSING : Result.NO_FAILURE);
   }
 
-  private void finishCheck(boolean hasFailed) {
+  private void finishCheck(Result result) {
     isChecking = false;
-    failureCount = hasFailed && hasReachedItself ? failureCount + 1 : 0;
+    isInconclusive = result == Result.DIAL_FAILED && !hasReachedItself;
+    failureCount = result == Result.NO_FAILURE || isInconclusive ? 0 : failureCount + 1;
     onChecked.run();
   }
 

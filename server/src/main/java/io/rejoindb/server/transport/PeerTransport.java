@@ -43,8 +43,7 @@ public final class PeerTransport implements PeerConnector {
   private final Credentials credentials;
   private final TransportSecurity security;
   private final Duration handshakeTimeout;
-  private final HostResolver resolver =
-      new HostResolver((name, _) -> UncachedDns.lookUpHost(name), Duration.ZERO);
+  private final HostResolver resolver;
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
   private final Set<Channel> authenticatedChannels = ConcurrentHashMap.newKeySet();
@@ -56,6 +55,21 @@ public final class PeerTransport implements PeerConnector {
       Credentials credentials,
       TransportSecurity security,
       Duration handshakeTimeout) {
+    this(
+        eventLoop,
+        credentials,
+        security,
+        handshakeTimeout,
+        (name, _) -> UncachedDns.lookUpHost(name));
+  }
+
+  PeerTransport(
+      EventLoop eventLoop,
+      Credentials credentials,
+      TransportSecurity security,
+      Duration handshakeTimeout,
+      HostResolver.NameService nameService) {
+    this.resolver = new HostResolver(nameService, Duration.ZERO);
     this.eventLoop = eventLoop;
     this.credentials = credentials;
     this.security = security;

@@ -157,8 +157,8 @@ class ServerProcessTest {
     twin.stop();
     stoppedMembers.forEach(member -> cluster.start(member.value()));
 
+    awaitReady(name, cluster.getAddress(name.value()), Duration.ofSeconds(5));
     survivor.awaitEvent(LifecycleEvent.SUCCESSOR_GONE);
-    awaitReady(name, cluster.getAddress(name.value()));
     assertThat(survivor.exitCode()).isNotDone();
   }
 
@@ -186,16 +186,17 @@ class ServerProcessTest {
 
     boolean hasFirstExited = first.exitCode().isDone();
     assertThat((hasFirstExited ? first : second).awaitExit()).isEqualTo(ExitCode.SUPERSEDED);
-    awaitReady(name, hasFirstExited ? cluster.getAddress(name.value()) : firstAddress);
+    awaitReady(
+        name,
+        hasFirstExited ? cluster.getAddress(name.value()) : firstAddress,
+        InProcessCluster.TIMEOUT);
   }
 
-  private void awaitReady(MemberName name, Address address) {
+  private void awaitReady(MemberName name, Address address, Duration timeout) {
     var probe =
         new HttpTransport.Request(Endpoints.READY_PROBE, null, null, InProcessCluster.TIMEOUT);
     var transport = new HttpTransport(cluster.getAdmin().getConfig());
-    await()
-        .atMost(InProcessCluster.TIMEOUT)
-        .until(() -> transport.send(name, address, probe).isOk());
+    await().atMost(timeout).until(() -> transport.send(name, address, probe).isOk());
   }
 
   @Test

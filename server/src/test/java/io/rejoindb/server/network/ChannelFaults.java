@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** Collects the channels of a test process, through the hook that sees each new one. */
 final class ChannelFaults implements TransportSecurity {
   private final List<Channel> channels = new CopyOnWriteArrayList<>();
+  private volatile boolean blocksDials;
 
   @Override
   public void secureInbound(Channel channel) {
@@ -23,6 +24,14 @@ final class ChannelFaults implements TransportSecurity {
   @Override
   public void secureOutbound(Channel channel) {
     channels.add(channel);
+    if (blocksDials) {
+      channel.pipeline().addFirst(new InputDiscarder());
+    }
+  }
+
+  /** Sets whether new outbound channels discard what they receive, which stalls their handshake. */
+  void setBlocksDials(boolean blocks) {
+    blocksDials = blocks;
   }
 
   /** Makes the existing channels discard what they receive, and returns them. */

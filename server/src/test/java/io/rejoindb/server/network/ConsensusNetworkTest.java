@@ -1,5 +1,6 @@
 package io.rejoindb.server.network;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +27,8 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.server.transport.TestAddresses;
 import io.rejoindb.server.transport.TestProcess;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConsensusNetworkTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("t", 2, 3, 1);
   private static final GenerationId GENERATION = new GenerationId(UUID.randomUUID());
+
+  private static final String LOOPBACK = "127.0.0.1";
 
   private record Connected(Peer peer) {}
 
@@ -131,6 +136,38 @@ class ConsensusNetworkTest {
     if (isRecycled) {
       new Host(new TestProcess(TestProcess.Options.createDefault("t-0-1"), address)).attachCore(0);
     }
+
+    core.awaitEvent(new AddressLost());
+  }
+
+  /** The record is removed after the peer's lookup, and before the process's first check. */
+  @Test
+  void reportsARemovedRecordAlthoughTheProcessNeverReachedItself() throws Exception {
+    TestCore core = startNamedHost("t-0-0", Map.of("t-0-1.test", LOOPBACK)).attachCore(0);
+    TestCore peer =
+        startNamedHost("t-0-1", Map.of("t-0-0.test", LOOPBACK, "t-0-1.test", LOOPBACK))
+            .attachCore(0);
+    connectCores(peer, core);
+
+    await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
+  }
+
+  /** As without hairpin routing, the name leads only the peer to the process. */
+  @Test
+  void asksItsPeersAboutAnAddressThatItCannotReachItself() throws Exception {
+    Host host = startNamedHost("t-0-0", Map.of("t-0-0.test", "127.0.0.2"));
+    Semaphore connections = new Semaphore(0);
+    TestCore core = host.attachCore(0);
+    TestCore peer =
+        startNamedHost("t-0-1", Map.of("t-0-0.test", LOOPBACK, "t-0-1.test", LOOPBACK))
+            .attachCore(0);
+    connectCores(peer, core);
+    waitUntilReachable(core);
+    host.process.onConnectionAccepted(connections::release);
+    assertThat(connections.tryAcquire(3, 30, SECONDS)).as("repeated checks").isTrue();
+    assertThat(core.reachability).isEqualTo(Reachability.REACHABLE);
+
+    host.process.closeListener();
 
     core.awaitEvent(new AddressLost());
   }
@@ -249,7 +286,7 @@ class ConsensusNetworkTest {
     ChannelFaults witnessFaults = new ChannelFaults();
     TestCore sender = new Host("t-0-0", senderFaults).attachCore(0);
     TestCore witness = new Host("t-witness-0", witnessFaults).attachCore(0);
-    connectCores(witness, sender);
+    connectAndCheckCores(witness, sender);
     List<Channel> stalledChannels = new ArrayList<>();
     stalledChannels.addAll(losesRequests ? witnessFaults.discardInput() : List.of());
     stalledChannels.addAll(losesReplies ? senderFaults.discardInput() : List.of());
@@ -270,7 +307,7 @@ class ConsensusNetworkTest {
     ChannelFaults observerChannels = new ChannelFaults();
     TestCore observer = new Host("t-0-0", observerChannels).attachCore(0);
     TestCore paused = new Host("t-0-1").attachCore(0);
-    connectCores(observer, paused);
+    connectAndCheckCores(observer, paused);
     int channelCount = observerChannels.getChannelCount();
     Semaphore resumption = new Semaphore(0);
 
@@ -293,7 +330,7 @@ class ConsensusNetworkTest {
     ChannelFaults faults = new ChannelFaults();
     TestCore observer = new Host("t-0-0", faults).attachCore(0);
     TestCore crashing = new Host("t-0-1").attachCore(0);
-    connectCores(observer, crashing);
+    connectAndCheckCores(observer, crashing);
     // A socket that closes with unread bytes resets its connection, which the observer would see.
     observer.send(crashing.peer, createProbe(1));
     crashing.awaitEvent(new Received(observer.peer, createProbe(1)));
@@ -318,12 +355,77 @@ class ConsensusNetworkTest {
         observer, crashing.peer, () -> observer.events.contains(new Disconnected(crashing.peer)));
   }
 
+  @Test
+  void keepsTheConsensusConnectionWhileAddressChecksStall() throws Exception {
+    ChannelFaults checkerFaults = new ChannelFaults();
+    checkerFaults.setBlocksDials(true);
+    TestCore core = new Host("t-0-0").attachCore(0);
+    TestCore checker = new Host("t-0-1", checkerFaults).attachCore(0);
+    connectCores(core, checker);
+
+    assertThat(core.takeEvent()).isEqualTo(new AddressLost());
+    checker.send(core.peer, createProbe(1));
+    assertThat(core.takeEvent()).isEqualTo(new Received(checker.peer, createProbe(1)));
+
+    checkerFaults.setBlocksDials(false);
+    waitUntilReachable(core);
+  }
+
+  @Test
+  void reportsNothingAboutAPeerThatIsPausedBeforeItsAddressCheck() throws Exception {
+    ChannelFaults pausedFaults = new ChannelFaults();
+    pausedFaults.setBlocksDials(true);
+    TestCore observer = new Host("t-0-0").attachCore(0);
+    TestCore paused = new Host("t-0-1", pausedFaults).attachCore(0);
+    connectCores(observer, paused);
+    Semaphore resumption = new Semaphore(0);
+
+    paused.host.process.getEventLoop().execute(resumption::acquireUninterruptibly);
+    try {
+      assertThat(observer.events.poll(4 * OwnAddressMonitor.CHECK_INTERVAL_MILLIS, MILLISECONDS))
+          .isNull();
+    } finally {
+      pausedFaults.setBlocksDials(false);
+      resumption.release();
+    }
+
+    waitUntilReachable(observer);
+  }
+
+  private static void waitUntilReachable(TestCore core) {
+    await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.REACHABLE);
+  }
+
+  /** Afterwards the consensus connection is the only one that a test counts or faults. */
+  private static void connectAndCheckCores(TestCore dialer, TestCore acceptor)
+      throws InterruptedException {
+    connectCores(dialer, acceptor);
+    waitUntilReachable(dialer);
+    waitUntilReachable(acceptor);
+  }
+
   private static void connectCores(TestCore dialer, TestCore acceptor) throws InterruptedException {
     dialer.host.configureAddress(acceptor.host);
     dialer.awaitEvent(new Connected(acceptor.peer));
     acceptor.awaitEvent(new Connected(dialer.peer));
-    // The connections that check the two addresses must not be counted or faulted.
-    await().atMost(30, SECONDS).until(() -> dialer.isReachable && acceptor.isReachable);
+  }
+
+  /**
+   * Starts a host that advertises {@code NAME.test}, and resolves only the keys of {@code records}.
+   */
+  private Host startNamedHost(String name, Map<String, String> records) {
+    return new Host(
+        new TestProcess(
+            TestProcess.Options.createDefault(name),
+            new Address(name + ".test", TestAddresses.assignAddress().port()),
+            TestProcess.DIMENSIONS,
+            LOOPBACK,
+            (host, _) -> {
+              if (!records.containsKey(host)) {
+                throw new UnknownHostException(host);
+              }
+              return List.of(InetAddress.ofLiteral(records.get(host)));
+            }));
   }
 
   private static void sendUntil(TestCore sender, Peer recipient, BooleanSupplier condition) {
@@ -413,7 +515,7 @@ class ConsensusNetworkTest {
     final Peer peer;
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     CoreEndpoint endpoint;
-    volatile boolean isReachable;
+    volatile Reachability reachability = Reachability.UNCONFIRMED;
 
     TestCore(Host host) {
       this.host = host;
@@ -450,7 +552,7 @@ class ConsensusNetworkTest {
 
     @Override
     public void setReachability(Reachability reachability) {
-      isReachable = reachability == Reachability.REACHABLE;
+      this.reachability = reachability;
       if (reachability == Reachability.UNREACHABLE) {
         events.add(new AddressLost());
       }

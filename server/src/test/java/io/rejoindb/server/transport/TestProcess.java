@@ -9,6 +9,7 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.dns.HostResolver;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +47,16 @@ public final class TestProcess implements AutoCloseable {
   }
 
   public TestProcess(Options options, Address address, ClusterDimensions dimensions) {
+    this(options, address, dimensions, address.host(), (name, _) -> UncachedDns.lookUpHost(name));
+  }
+
+  /** Creates a process that listens on {@code listenHost}, and has its own view of DNS. */
+  public TestProcess(
+      Options options,
+      Address address,
+      ClusterDimensions dimensions,
+      String listenHost,
+      HostResolver.NameService nameService) {
     ProcessInfo self = new ProcessInfo(new MemberName(options.name()), UUID.randomUUID(), address);
     Credentials credentials =
         new Credentials(
@@ -55,11 +66,12 @@ public final class TestProcess implements AutoCloseable {
             () -> List.of(options.secret()),
             new SecureRandom());
     transport =
-        new PeerTransport(eventLoop, credentials, options.security(), options.handshakeTimeout());
+        new PeerTransport(
+            eventLoop, credentials, options.security(), options.handshakeTimeout(), nameService);
     listener =
         transport
             .createListener()
-            .bind(address.host(), Ports.getPeerPort(address))
+            .bind(listenHost, Ports.getPeerPort(address))
             .syncUninterruptibly()
             .channel();
   }
