@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyCountingStore implements RowStore {
   long copiedBytes;
 
+  /** Includes the values that a lookup loads into native memory only to tell their length. */
+  long loadedBytes;
+
   /** Runs when a snapshot has been opened, and so keeps the store open. */
   Runnable onSnapshotOpened = () -> {};
 
@@ -80,6 +83,7 @@ final class CopyCountingStore implements RowStore {
     public byte @Nullable [] getValue(RowKey key, IntConsumer lengthCheck) {
       byte[] value = snapshot.getValue(key);
       if (value != null) {
+        loadedBytes += value.length;
         lengthCheck.accept(value.length);
         copiedBytes += value.length;
       }

@@ -81,6 +81,22 @@ class FetchMemoryTest {
     assertThat(retries).allMatch(retry -> retry.getReplies().equals(List.of(value)));
   }
 
+  @Test
+  void fetchesLoadALargeStoredReplyOnceToLearnItsLength() {
+    String value = VALUE.repeat(20);
+    replica.call("SET {t}a " + value);
+    replica.call("RJ.ONCE {t} token GET {t}a");
+    emptyCache();
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    replica.countingStore.loadedBytes = 0;
+
+    for (int retryCount = 0; retryCount < 6; retryCount++) {
+      replica.start("RJ.ONCE {t} token GET {t}a");
+    }
+
+    assertThat(replica.countingStore.loadedBytes).isLessThan(2L * value.length());
+  }
+
   /** The merge runs on the loop, and so needs a fetch of the row that the first attempt stored. */
   @Test
   void mergeFindsALargeStoredReplyOfItsToken() {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.store.ForwardingCursor;
 import io.rejoindb.records.store.RowCursor;
 import io.rejoindb.records.store.RowFamily;
@@ -31,6 +32,7 @@ final class FetchRecorder implements RowReader {
   private final FetchedRows rows;
   private final RowReader snapshot;
   private final Semaphore tokenReadPermits;
+  private final LargeTokenRows largeTokenRows;
   private long remainingBytes;
 
   /**
@@ -39,7 +41,13 @@ final class FetchRecorder implements RowReader {
    * @param tokenReadPermits limits the concurrent reads of token rows. RocksDB loads a row into
    *     native memory before it reports its length, and such a row may hold a reply of 20 MiB.
    */
-  FetchRecorder(FetchedRows rows, RowReader snapshot, long maxBytes, Semaphore tokenReadPermits) {
+  FetchRecorder(
+      FetchedRows rows,
+      RowReader snapshot,
+      long maxBytes,
+      Semaphore tokenReadPermits,
+      LargeTokenRows largeTokenRows) {
+    this.largeTokenRows = largeTokenRows;
     this.rows = rows;
     this.snapshot = snapshot;
     this.tokenReadPermits = tokenReadPermits;
@@ -49,7 +57,7 @@ final class FetchRecorder implements RowReader {
   @Override
   public byte @Nullable [] getValue(RowKey key) {
     if (!rows.hasValue(key)) {
-      byte[] value = runRead(key, () -> snapshot.getValue(key, this::checkRemainingBytes));
+      byte[] value = runRead(key, () -> readValue(key));
       countRow(key, value == null ? 0 : value.length);
       rows.putValue(key, value);
       if (value != null) {
@@ -62,6 +70,18 @@ final class FetchRecorder implements RowReader {
   @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
     return new RecordingCursor(range, order);
+  }
+
+  private byte @Nullable [] readValue(RowKey key) {
+    checkRemainingBytes(largeTokenRows.getLength(key));
+    return snapshot.getValue(
+        key,
+        length -> {
+          if (length > remainingBytes && ChunkedValue.isLarge(length)) {
+            largeTokenRows.recordLength(key, length);
+          }
+          checkRemainingBytes(length);
+        });
   }
 
   private <T extends @Nullable Object> T runRead(RowKey key, Supplier<T> read) {

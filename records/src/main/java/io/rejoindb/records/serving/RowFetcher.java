@@ -41,6 +41,7 @@ final class RowFetcher {
   private final ProposalWindow window;
   private final WriteScheduler scheduler;
   private final Semaphore tokenReadPermits = new Semaphore(MAX_TOKEN_READ_COUNT);
+  private final LargeTokenRows largeTokenRows = new LargeTokenRows();
   private final SequencedMap<WriteQueue, MissedRead> waitingReads = new LinkedHashMap<>();
 
   /** Oldest first. */
@@ -213,7 +214,8 @@ final class RowFetcher {
   private boolean recordReads(
       FetchedRows rows, RowReader snapshot, long maxBytes, Consumer<RowReader> reads) {
     try {
-      RowReader recorder = new FetchRecorder(rows, snapshot, maxBytes, tokenReadPermits);
+      RowReader recorder =
+          new FetchRecorder(rows, snapshot, maxBytes, tokenReadPermits, largeTokenRows);
       reads.accept(new MeteredRows(recorder).limitWork(maxBytes));
       return true;
     } catch (WorkLimitException _) {
