@@ -27,8 +27,11 @@ class CommandCostTest {
         .startsWith("ERR the reply has more than 200000 elements");
     assertThat(replica.call("EXISTS {t}c")).isEqualTo("0");
 
-    String reply = replica.call(request.formatted(-99_990));
-    assertThat(replica.call(request.formatted(-99_990))).isEqualTo(reply);
+    assertThat(replica.call(request.formatted(-1))).startsWith("TOKENREUSED");
+
+    String smallerRequest = request.formatted(-99_990).replace("token", "token2");
+    String reply = replica.call(smallerRequest);
+    assertThat(replica.call(smallerRequest)).isEqualTo(reply);
     assertThat(replica.call("GET {t}c")).isEqualTo("1");
   }
 

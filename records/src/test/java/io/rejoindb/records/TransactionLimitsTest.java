@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of a transaction count its result and its reply, not its intermediate states. */
 class TransactionLimitsTest {
@@ -152,9 +151,6 @@ class TransactionLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The read limit replaces a stored reply",
-      withExceptions = AssertionError.class)
   void retryGetsTheFirstReplyAtTheReadLimit() {
     replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
     replica.call("COPY {t}a {t}b");
@@ -169,9 +165,6 @@ class TransactionLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The read limit replaces a stored reply",
-      withExceptions = AssertionError.class)
   void retryWhoseReplyATransactionCannotHoldIsNotReportedAsRejected() {
     replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
     String once = "RJ.ONCE {t} token GETDEL {t}a";
@@ -188,9 +181,6 @@ class TransactionLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The error of an oversized reply is not stored",
-      withExceptions = AssertionError.class)
   void retryGetsTheErrorOfAReplyThatWasTooLargeToStore() {
     replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
     String once = "RJ.ONCE {t} token RJ.TXN {t} DO 2 INCR {t}b DO 4 MGET {t}a {t}a {t}a";

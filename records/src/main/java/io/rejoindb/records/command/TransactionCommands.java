@@ -10,6 +10,7 @@ import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
 final class TransactionCommands {
@@ -98,21 +99,24 @@ final class TransactionCommands {
               .findFirst()
               .orElseThrow(() ->
                   new CommandException("TOKENREUSED the token was used with other arguments"));
-      keyspace.countReadBytes(earlier.encodedReply().length);
-      return earlier.decodeReply();
+      return keyspace.loadStoredReply(earlier);
     }
     tokens.checkCapacity();
-    Reply reply;
-    try {
-      reply = keyspace.runWithoutStreaming(() -> nested.execute(keyspace));
-    } catch (CommandException failure) {
-      reply = failure.toReply();
-    }
     int slot = keyspace.getStoredSlot(HashSlots.computeSlot(arguments.getKey()));
-    TokenResult result = TokenResult.of(slot, fingerprint, reply);
-    keyspace.countWrittenBytes(result.encodedReply().length);
-    tokens.addResult(token, result);
-    return reply;
+    UnaryOperator<Reply> storeReply =
+        reply -> {
+          TokenResult result = TokenResult.of(slot, fingerprint, reply);
+          keyspace.countWrittenBytes(result.encodedReply().length);
+          tokens.addResult(token, result);
+          return reply;
+        };
+    try {
+      return keyspace.runAtomically(
+          () -> storeReply.apply(keyspace.runWithoutStreaming(() -> nested.execute(keyspace))));
+    } catch (CommandException failure) {
+      // The read limit must not replace the error after it has been stored.
+      return storeReply.apply(keyspace.runCommand(true, failure::toReply));
+    }
   }
 
   /** Covers the key and the command, but not the letter case of the command's name. */

@@ -97,6 +97,28 @@ public class KeyspaceReader {
   }
 
   /**
+   * Returns the reply that {@code result} stores. Its command has run, so the read limits, whose
+   * error denies any effect, do not apply. Only a transaction that already holds too much is
+   * refused a further large reply.
+   */
+  public final Reply loadStoredReply(TokenResult result) {
+    if (resources == null) {
+      return result.decodeReply();
+    }
+    int encodedBytes = result.encodedReply().length;
+    if (encodedBytes > MAX_UNCOUNTED_BYTES
+        && resources.getHeldBytes() > RecordLimits.MAX_HELD_BYTES) {
+      throw new CommandException(
+          "UNKNOWNOUTCOME the token's command has run, but the transaction's replies exceed %d bytes; send the RJ.ONCE alone"
+              .formatted(RecordLimits.MAX_HELD_BYTES));
+    }
+    resources.reserveBytes(encodedBytes);
+    Reply reply = result.decodeReply();
+    resources.holdBytesWithoutLimit(ReplySizes.estimateHeapBytes(reply));
+    return reply;
+  }
+
+  /**
    * Counts computation that is not in proportion to the rows read; see {@link RowReader#countWork}.
    */
   public final void countWork(long byteCount) {
