@@ -11,7 +11,7 @@
 An attempt that was encoded in time could still be delivered late: by a pause before the system call, from a full socket buffer, or by the network. A timestamp in the token was rejected, because the server would have to trust the clients' clocks.
 Instead the client reports the time since its handshake, before a call and at most every 2 s. The server compares that with the connection's age, and refuses a write that has been in transit for over half of the token window.
 
-**Limits.** A call's timeout must be at most half of the token window, which holds for every timeout with the default window. Servers and clients of earlier releases make no such check.
+**Limits.** Every timeout is at most [half of the token window](short-token-window-doubles-writes.md). Servers and clients of earlier releases make no such check.
 
 **Cost.** One read of the wall clock for each call. A forward step of that clock ends the retries of a write with an unknown outcome. One small command for each 2 s of a busy connection. After a long suspend, a client's first write is refused and retried on a new connection.
 

@@ -12,6 +12,9 @@ to a fork, of which three run at a time. Tasks and merges cannot move, so they a
 rows at once, because RocksDB loads a row into native memory to report its length. A reply that joins a run of sequenced tokens now
 counts as work, so that one row does not collect several large ones.
 
+On a loaded machine, each repeat of a refused retry loaded its row again, and some clients were refused 100 times. Fetches now remember the lengths of large token rows.
+On one core beside three busy loops, the retries of `StoredDataTrafficTest` failed in 2 of 2 runs before that, and in 0 of 2 after.
+
 **Cost.** Token lookups that wait for the disk run four at a time. Each fetch thread has a buffer of 129 KiB.
 
-**Test.** `FetchMemoryTest.onlyAForkLoadsALargeStoredReply`, and `StoredDataTrafficTest`.
+**Test.** `FetchMemoryTest.onlyAForkLoadsALargeStoredReply` and `fetchesLoadALargeStoredReplyOnceToLearnItsLength`, and `StoredDataTrafficTest`.

@@ -13,10 +13,11 @@ The larger of the file's value and the default alone would have left the same bu
 
 A leader with a window above 10 minutes also logs it in a metadata row, which earlier builds ignore. Later leaders use the longest logged window.
 
-**What remains.** A token that a leader of an earlier build accepted, with a window above 10 minutes and above that of every later leader, is forgotten early if the group stores over 128 MiB of tokens within
-that window. Nothing records that window, and it has no upper bound. The only complete fix is to forget no token before `finalize-upgrade`. It was rejected, because it would fill the disks of clusters whose files agree.
+Nothing records the window of a leader of an earlier build, and it has no upper bound. Forgetting no token before `finalize-upgrade` was rejected, because it would fill the disks. Instead only the generations to which
+such a leader may have added are kept until then. This build records the table's size in a row that earlier builds ignore, so a session sees at its start whether one of them has stored tokens.
 
-**Cost.** Until the group has replicated settings, up to 256 MiB of old tokens stay in its stores.
+**Cost.** Until the group has replicated settings, up to 256 MiB of old tokens stay in its stores, and two generations for each time that an earlier build has led. A token that is not sequenced needs a lookup in each,
+and each entry with a token has one more small row.
 
 **Tests.** `OnceTest.keepsATokenBeyondItsOwnWindowWithoutReplicatedSettings` and `forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn`; `TokenTableTest.keepsATokenForTheLongerWindowOfAnEarlierLeader`, and
-`keepsATokenForTheLongerWindowOfAnEarlierBuild`, expected to fail.
+`keepsATokenForTheLongerWindowOfAnEarlierBuild`.

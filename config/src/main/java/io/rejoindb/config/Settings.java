@@ -169,7 +169,7 @@ public final class Settings {
           Setting.ofDuration(
                   "records.token_window",
                   "10m",
-                  "How long RJ.ONCE remembers a token's reply. At least 10s. Run apply-config after changing it.")
+                  "How long RJ.ONCE remembers a token's reply. A value from 10s to 10m means 10m. Run apply-config after changing it.")
               .map(Settings::checkTokenWindow));
 
   /** Settings of 0.1.0 that a file may still have. They have no effect. */

@@ -144,7 +144,7 @@ class OnceTest extends ServingFixture {
 
   @Test
   void forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn() throws IOException {
-    TokenPolicy policy = new TokenPolicy(Duration.ofMillis(10), 1 << 20, 1000);
+    TokenPolicy policy = new TokenPolicy(Duration.ofMillis(10), 1 << 20, 1000, Duration.ZERO);
     try (TestReplica replica = new TestReplica(directory.resolve("short"), policy)) {
       TestConnection connection = replica.startServing().connect();
       long startNanos = System.nanoTime();

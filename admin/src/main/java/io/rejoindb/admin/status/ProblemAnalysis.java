@@ -92,7 +92,7 @@ final class ProblemAnalysis {
     if (keyspace != null && keyspace.tokenBytes() > MAX_TOKEN_SHARE * keyspace.maxTokenBytes()) {
       reasons.put(
           Problem.Kind.TOKEN_LIMIT,
-          "Its tokens take %d MiB, and new ones are refused from %d MiB. Shorten records.token_window."
+          "Its tokens take %d MiB, and new ones are refused from %d MiB. Store smaller replies, or shorten a records.token_window above 10m."
               .formatted(keyspace.tokenBytes() >> 20, keyspace.maxTokenBytes() >> 20));
     }
     Instant expiryTime = usage.certificateExpiryTime();

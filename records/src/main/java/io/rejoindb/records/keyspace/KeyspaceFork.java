@@ -29,6 +29,7 @@ public final class KeyspaceFork {
   private final long clockMillis;
   private final AgreedTime time;
   private final TokenPolicy tokenPolicy;
+  private final RetainedGenerations retainedGenerations;
   private final OwnershipCache ownershipCache;
   private final CreationLog.@Nullable Copy creationCounts;
   private final List<ChunkWriter.StagedValue> stagedValues;
@@ -53,6 +54,7 @@ public final class KeyspaceFork {
     time = parent.getTime();
     ownershipCache = parent.ownershipCache;
     tokenPolicy = parent.getTokens().getPolicy();
+    retainedGenerations = parent.getTokens().getRetainedGenerations();
   }
 
   /** Makes the fork run {@code millis} after the logged clock, and unusable before that time. */
@@ -85,6 +87,7 @@ public final class KeyspaceFork {
   public KeyspaceWriter openWriter(RowReader snapshot) {
     ForkWriter opened =
         new ForkWriter(snapshot, tokenPolicy, ownershipCache, creationCounts == null);
+    opened.getTokens().setRetainedGenerations(retainedGenerations);
     KeyspaceMetadata metadata = opened.getMetadata();
     baseKeyCount = metadata.keyCount;
     if (opened.isDryRun()) {

@@ -63,9 +63,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
     timeline = Timeline.read(overlay);
-    if (groupState.settings() == null) {
-      tokens.adoptLongestWindow();
-    }
+    tokens.startSession();
   }
 
   KeyspaceWriter(RowOverlay overlay, TokenPolicy tokenPolicy, OwnershipCache ownershipCache) {

@@ -67,6 +67,8 @@ public final class TokenTable {
 
   private boolean skipsStoredRuns;
   private boolean hasUnloggedWindow;
+  private boolean hasReplicatedWindow;
+  private RetainedGenerations retained = RetainedGenerations.NONE;
 
   TokenTable(
       RowOverlay overlay,
@@ -82,23 +84,41 @@ public final class TokenTable {
   /** Replaces the configured window by the group's, if it has replicated settings. */
   void applySettings(@Nullable GroupSettings settings) {
     if (settings != null) {
-      policy =
-          new TokenPolicy(
-              Duration.ofMillis(settings.tokenWindowMillis()), policy.maxBytesPerWindow());
+      policy = policy.withReplicatedWindow(Duration.ofMillis(settings.tokenWindowMillis()));
+      hasReplicatedWindow = true;
     }
+  }
+
+  /** Takes over what the earlier leaders have promised. */
+  void startSession() {
+    retained = RetainedGenerations.read(overlay);
+    if (!hasReplicatedWindow) {
+      retained = retained.addUnrecordedTokens(metadata);
+      adoptLongestWindow();
+    }
+  }
+
+  RetainedGenerations getRetainedGenerations() {
+    return retained;
+  }
+
+  void setRetainedGenerations(RetainedGenerations retained) {
+    this.retained = retained;
   }
 
   /**
    * Extends the configured window to the longest of the earlier leaders, or passes it on to the
    * later ones with the next entry. It is for a group without replicated settings.
    */
-  void adoptLongestWindow() {
+  private void adoptLongestWindow() {
     byte[] row = overlay.getValue(LONGEST_WINDOW_ROW);
     Duration logged =
         row == null ? TokenPolicy.DEFAULT.window() : Duration.ofMillis(BigEndian.getLong(row, 0));
     hasUnloggedWindow = policy.window().compareTo(logged) > 0;
     if (row != null && !hasUnloggedWindow) {
-      policy = new TokenPolicy(logged, policy.maxBytesPerWindow(), policy.minBytesPerWindow());
+      policy =
+          new TokenPolicy(
+              logged, policy.maxBytesPerWindow(), policy.minBytesPerWindow(), policy.minWindow());
     }
   }
 
@@ -251,10 +271,15 @@ public final class TokenTable {
     metadata.tokenGenerationAgeMillis += elapsedMillis;
     if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()
         && metadata.tokenGenerationBytes >= policy.minBytesPerWindow()) {
-      if (metadata.tokenGeneration > 0) {
-        byte[] prefix =
-            RowFamily.TOKEN.allocateKey(Long.BYTES).putLong(metadata.tokenGeneration - 1).array();
-        overlay.deleteUnreachableRows(RowRange.ofPrefix(prefix));
+      for (long generation : getLiveGenerations()) {
+        if (generation < metadata.tokenGeneration
+            && (hasReplicatedWindow || !retained.generations().contains(generation))) {
+          byte[] prefix = RowFamily.TOKEN.allocateKey(Long.BYTES).putLong(generation).array();
+          overlay.deleteUnreachableRows(RowRange.ofPrefix(prefix));
+        }
+      }
+      if (hasReplicatedWindow) {
+        writeRetainedGenerations(RetainedGenerations.NONE);
       }
       metadata.tokenGeneration++;
       metadata.tokenGenerationAgeMillis = 0;
@@ -262,8 +287,18 @@ public final class TokenTable {
     }
   }
 
+  private void writeRetainedGenerations(RetainedGenerations updated) {
+    if (!updated.equals(retained)) {
+      retained = updated;
+      retained.write(overlay);
+    }
+  }
+
   /** Adds the pending runs to the log entry, which must be sealed next. */
   void writePendingRows() {
+    if (!hasReplicatedWindow) {
+      writeRetainedGenerations(retained.recordTokens(metadata));
+    }
     if (hasUnloggedWindow) {
       hasUnloggedWindow = false;
       overlay.putRow(
@@ -314,7 +349,7 @@ public final class TokenTable {
   }
 
   private TokenStream loadStream(UUID id) {
-    for (long generation : skipsStoredRuns ? new long[0] : getLiveGenerations()) {
+    for (long generation : skipsStoredRuns ? List.<Long>of() : getLiveGenerations()) {
       try (RowCursor runs = openRuns(generation, id, 0, ScanOrder.DESCENDING)) {
         if (runs.advance()) {
           byte[] key = runs.getKey().bytes();
@@ -360,9 +395,8 @@ public final class TokenTable {
   }
 
   /** Returns the generations that are kept, newest first. */
-  private long[] getLiveGenerations() {
-    long current = metadata.tokenGeneration;
-    return current == 0 ? new long[] {current} : new long[] {current, current - 1};
+  private List<Long> getLiveGenerations() {
+    return retained.listLiveGenerations(metadata);
   }
 
   private RowCursor openRuns(long generation, UUID streamId, long fromNumber, ScanOrder order) {

@@ -2,19 +2,24 @@ package io.rejoindb.records.keyspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenTableTest {
   private static final TokenResult RESULT = TokenResult.of(0, 7, Reply.OK);
@@ -101,27 +106,63 @@ class TokenTableTest {
     assertThat(next.findResults(createToken(1))).isEmpty();
   }
 
-  /**
-   * The first writer stands for an earlier build with a window of an hour, which logs no window.
-   */
+  /** The first writer stands for an earlier build, which logs no window and ignores the new row. */
   @Test
-  @ExpectedToFail(
-      value = "Release 0.1.0 does not tell its window",
-      withExceptions = AssertionError.class)
   void keepsATokenForTheLongerWindowOfAnEarlierBuild() {
     addResult(1);
     keyspace.sealEntry();
+    RetainedGenerations.NONE.write(keyspace.overlay);
 
-    TokenPolicy policy = TokenPolicy.createUnreplicated(Duration.ofMinutes(10));
-    KeyspaceWriter next =
-        new KeyspaceWriter(
-            keyspace.overlay, History.createInitial(new HistoryId(new UUID(0, 0))), policy);
+    KeyspaceWriter next = startUnreplicatedSession();
+    byte[] ownToken = {1};
     for (int minute = 0; minute < 59; minute++) {
-      next.getMetadata().tokenGenerationBytes += policy.minBytesPerWindow();
+      next.getMetadata().tokenGenerationBytes += next.getTokens().getPolicy().minBytesPerWindow();
       next.getTokens().advanceTime(Duration.ofMinutes(1).toMillis());
+      if (minute == 15) {
+        next.getTokens().addResult(ownToken, RESULT);
+      }
+      next.sealEntry();
+      next = startUnreplicatedSession();
     }
 
     assertThat(next.getTokens().findResults(createToken(1))).hasSize(1);
+    assertThat(next.getTokens().findResults(ownToken)).isEmpty();
+    next.beginEntry(AgreedTime.ofMillis(1), 0);
+    KeyspaceWriter fork = next.getForks().openFork(new BitSet(), 1, false).openWriter(next.overlay);
+    assertThat(fork.getTokens().findResults(createToken(1))).hasSize(1);
+
+    next.getTokens().applySettings(createSettings(Duration.ofHours(1)));
+    next.getTokens().advanceTime(Duration.ofHours(1).toMillis());
+    assertThat(next.getTokens().findResults(createToken(1))).isEmpty();
+    assertThat(RetainedGenerations.read(next.overlay)).isEqualTo(RetainedGenerations.NONE);
+  }
+
+  @Test
+  void keepsATokenForTenMinutesDespiteAShorterReplicatedWindow() {
+    KeyspaceWriter writer = startUnreplicatedSession();
+    writer.getTokens().applySettings(createSettings(Duration.ofSeconds(10)));
+    writer.getTokens().addResult(createToken(1), RESULT);
+    writer.sealEntry();
+
+    for (int second = 0; second < 600; second++) {
+      writer.getTokens().advanceTime(1000);
+    }
+
+    assertThat(writer.getTokens().findResults(createToken(1))).hasSize(1);
+  }
+
+  private KeyspaceWriter startUnreplicatedSession() {
+    return new KeyspaceWriter(
+        keyspace.overlay,
+        History.createInitial(new HistoryId(new UUID(0, 0))),
+        TokenPolicy.createUnreplicated(Duration.ofSeconds(10)));
+  }
+
+  private static GroupSettings createSettings(Duration window) {
+    return new GroupSettings(
+        new ClusterDimensions(1, 3, 0),
+        List.of(new SlotRange(0, HashSlots.SLOT_COUNT - 1)),
+        window.toMillis());
   }
 
   private void importResult(long number, TokenResult result) {

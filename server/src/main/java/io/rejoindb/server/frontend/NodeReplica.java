@@ -10,6 +10,7 @@ import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotSizes;
+import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
@@ -56,11 +57,12 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
 
   @Override
   public Duration getTokenWindow() {
-    return Optional.ofNullable(node.findRecordService())
-        .map(RecordService::findGroupState)
-        .map(GroupState::settings)
-        .map(settings -> Duration.ofMillis(settings.tokenWindowMillis()))
-        .orElseGet(() -> node.getConfig().get(Settings.TOKEN_WINDOW));
+    return TokenPolicy.computeEffectiveWindow(
+        Optional.ofNullable(node.findRecordService())
+            .map(RecordService::findGroupState)
+            .map(GroupState::settings)
+            .map(settings -> Duration.ofMillis(settings.tokenWindowMillis()))
+            .orElseGet(() -> node.getConfig().get(Settings.TOKEN_WINDOW)));
   }
 
   @Override
