@@ -10,10 +10,8 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | A refused write stops those behind it | They [ran after a pause](bugs/pipeline-hole.md), or after a slot had returned |
 | Versions rise after `force-recover` | They [fell](bugs/version-after-lost-claim.md) if the lost entries had a move or a claim |
 | A slot has one owner | A [partial claim](bugs/delayed-move-after-claim.md) of a move's slots was not shown to be safe |
-
-## Open
-
-A `token_window` may still be [shorter than a Java call's timeout](bugs/client-resends-after-deadline.md).
+| A token lasts 10 minutes, and a Java call applies once | A `token_window` could be [shorter than the call's timeout](bugs/short-token-window-doubles-writes.md), or [than an earlier leader's](bugs/token-window-before-finalize.md) |
+| A retry gets the first reply | It got [another one at a size limit](bugs/once-retry-differs-at-limits.md). A transaction that cannot hold the reply now gets `UNKNOWNOUTCOME`. |
 
 ## No system can keep the stronger statement
 

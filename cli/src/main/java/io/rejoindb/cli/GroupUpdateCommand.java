@@ -5,6 +5,7 @@ import io.rejoindb.admin.operation.GroupUpdater;
 import io.rejoindb.config.Quantities;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.keyspace.TokenPolicy;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -55,7 +56,7 @@ abstract class GroupUpdateCommand implements Callable<Integer> {
     public Integer call() {
       AdminClient client = cluster.openClient();
       GroupUpdater.applyConfig(client, report.createPoller(timeout));
-      String window = Quantities.formatDuration(client.getConfig().get(Settings.TOKEN_WINDOW));
+      String window = Quantities.formatDuration(TokenPolicy.computeEffectiveWindow(client.getConfig().get(Settings.TOKEN_WINDOW)));
       report.printReport(
           new ActiveSettings(window), "Every group has a token window of " + window + ".");
       return 0;

@@ -110,7 +110,8 @@ class ConfigurationEditTest {
     assertThat(Cli.assertSucceeds("status", "--config", configFile, "--request-timeout", "30s"))
         .contains("a token window of 10m, not the file's 20s");
 
-    Cli.assertSucceeds("apply-config", "--config", configFile);
+    assertThat(Cli.assertSucceeds("apply-config", "--config", configFile))
+        .contains("a token window of 10m");
     for (GroupId group : LAYOUT.getGroups()) {
       assertThat(cluster.waitUntil(group, GroupStatus::available).settings().tokenWindowMillis())
           .isEqualTo(20_000);
