@@ -56,7 +56,9 @@ abstract class GroupUpdateCommand implements Callable<Integer> {
     public Integer call() {
       AdminClient client = cluster.openClient();
       GroupUpdater.applyConfig(client, report.createPoller(timeout));
-      String window = Quantities.formatDuration(TokenPolicy.computeEffectiveWindow(client.getConfig().get(Settings.TOKEN_WINDOW)));
+      String window =
+          Quantities.formatDuration(
+              TokenPolicy.computeEffectiveWindow(client.getConfig().get(Settings.TOKEN_WINDOW)));
       report.printReport(
           new ActiveSettings(window), "Every group has a token window of " + window + ".");
       return 0;

@@ -46,7 +46,7 @@ public final class Commands {
   public static Command<Boolean> set(String key, byte[] value, Duration timeToLive) {
     return write(
         Replies::isPresent,
-        new Arguments("SET", key).add(value).add("PX").add(timeToLive.toMillis()));
+        new Arguments("SET", key).add(value).add("PX").add(roundUpToMillis(timeToLive)));
   }
 
   /** Writes a string record if the key does not exist. The result is whether it was written. */
@@ -116,7 +116,8 @@ public final class Commands {
 
   /** Makes a record expire after {@code timeToLive}. The result is whether it exists. */
   public static Command<Boolean> expire(String key, Duration timeToLive) {
-    return write(Replies::toBoolean, new Arguments("PEXPIRE", key).add(timeToLive.toMillis()));
+    return write(
+        Replies::toBoolean, new Arguments("PEXPIRE", key).add(roundUpToMillis(timeToLive)));
   }
 
   /** Clears a record's expiry. The result is whether it had one. */
@@ -135,6 +136,11 @@ public final class Commands {
   public static Command<RangePage> getRange(Range range) {
     Command<RangePage> command = read(reply -> RangePage.parse(range, reply), range.toArguments());
     return range.isLong() ? command.withLargeReply() : command;
+  }
+
+  /** Truncation would end {@code timeToLive} early, and one below 1 ms at once. */
+  private static long roundUpToMillis(Duration timeToLive) {
+    return timeToLive.plusMillis(1).minusNanos(1).toMillis();
   }
 
   private static Optional<StoredRecord> toOptionalRecord(String key, Reply reply) {
