@@ -71,7 +71,7 @@ enum RequestMutation {
   TOKENS_STAY_ON_THEIR_LEADER(
       "RepliesAreLinearizable", "keyspace.KeyspaceWriter", "tokens.writePendingRows();", ""),
   TOKENS_END_WITH_THEIR_GENERATION(
-      "RepliesAreLinearizable", "keyspace.TokenTable", "current == 0", "true"),
+      "RepliesAreLinearizable", "keyspace.RetainedGenerations", "current == 0", "true"),
   READ_OVERTAKES_WRITE(
       "RepliesAreLinearizable", "serving.RecordPipeline", "writes.touchesSlot(slot)", "false"),
   WRITE_OVERTAKES_READ(
