@@ -1,7 +1,6 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
@@ -13,7 +12,6 @@ import io.rejoindb.consensus.model.GroupId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,9 +27,6 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class VerifyCommand implements Callable<Integer> {
-  /** Groups share machines, so only a few read all their data at a time. */
-  private static final int GROUP_CONCURRENCY = 8;
-
   @Mixin ClusterOptions cluster;
   @Mixin ReportOptions report;
 
@@ -51,18 +46,21 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() {
     AdminClient client = cluster.openClient();
     StateVerifier verifier = new StateVerifier(client, () -> report.createPoller(timeout));
-    List<GroupId> selected =
+    StateVerifier.Result result =
         groups.isEmpty()
-            ? client.getConfig().getLayout().getGroups()
-            : ClusterOptions.checkGroups(client, groups);
-    List<GroupDigests> results = Parallel.map(selected, GROUP_CONCURRENCY, verifier::verifyGroup);
-    boolean identical = results.stream().allMatch(group -> group.verdict() == Verdict.IDENTICAL);
-    Optional<SlotCoverage> coverage =
-        groups.isEmpty() ? SlotClaims.checkCoverage(client) : Optional.empty();
+            ? verifier.verifyCluster()
+            : verifier.verifyGroups(ClusterOptions.checkGroups(client, groups));
     report.printReport(
-        new Report(identical, results, coverage.orElse(null)),
-        formatText(results) + coverage.map(SlotClaims::describeProblems).orElse(""));
-    return identical && coverage.map(SlotCoverage::isExact).orElse(true) ? 0 : 1;
+        new Report(result.isIdentical(), result.groups(), result.slots()),
+        formatText(result.groups()) + (groups.isEmpty() ? formatSlots(result.slots()) : ""));
+    return (groups.isEmpty() ? result.isSuccessful() : result.isIdentical()) ? 0 : 1;
+  }
+
+  private static String formatSlots(@Nullable SlotCoverage coverage) {
+    return coverage == null
+        ? "%nThe owners of the slots are UNKNOWN, because a group has no confirmed leader. Run status."
+            .formatted()
+        : SlotClaims.describeProblems(coverage);
   }
 
   private static String formatText(List<GroupDigests> results) {

@@ -141,7 +141,8 @@ public final class GroupUpdater {
           ? Optional.empty()
           : Optional.of(sendUpdate(view, leader, format, tokenWindowMillis));
     }
-    if (format.isAtLeast(targetFormat)) {
+    // Only a finalization, which checks every member, raises the format of an initialized group.
+    if (format.isAtLeast(mode == Mode.INITIALIZE ? GroupFormat.SLOT_TAGS : targetFormat)) {
       return Optional.empty();
     }
     if (mode == Mode.FINALIZE_UPGRADE) {

@@ -2,11 +2,13 @@ package io.rejoindb.admin.operation;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.DigestReport.State;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -46,6 +48,25 @@ public final class StateVerifier {
       List<MemberDigest> members,
       List<MemberDigest> witnesses) {}
 
+  /**
+   * The result for several groups.
+   *
+   * @param slots null if they are not all groups, or an owner is unknown
+   */
+  public record Result(List<GroupDigests> groups, @Nullable SlotCoverage slots) {
+    public boolean isIdentical() {
+      return groups.stream().allMatch(group -> group.verdict() == Verdict.IDENTICAL);
+    }
+
+    /** Returns whether the replicas are identical, and each slot is known to have one owner. */
+    public boolean isSuccessful() {
+      return isIdentical() && slots != null && slots.isExact();
+    }
+  }
+
+  /** Groups share machines, so only a few read all their data at a time. */
+  private static final int GROUP_CONCURRENCY = 8;
+
   private final AdminClient client;
   private final Supplier<Poller> pollers;
 
@@ -53,6 +74,26 @@ public final class StateVerifier {
   public StateVerifier(AdminClient client, Supplier<Poller> pollers) {
     this.client = client;
     this.pollers = pollers;
+  }
+
+  /** Verifies every group, and then the owners of the slots. */
+  public Result verifyCluster() {
+    Result digests = verifyGroups(client.getConfig().getLayout().getGroups());
+    Optional<SlotCoverage> coverage = SlotClaims.checkCoverage(client);
+    Poller poller = pollers.get();
+    try {
+      while (coverage.isEmpty() && digests.isIdentical()) {
+        poller.waitFor("the leader of each group to report its slots");
+        coverage = SlotClaims.checkCoverage(client);
+      }
+    } catch (AdminException _) {
+      // The poller timed out, so the owners remain unknown.
+    }
+    return new Result(digests.groups(), coverage.orElse(null));
+  }
+
+  public Result verifyGroups(List<GroupId> groups) {
+    return new Result(Parallel.map(groups, GROUP_CONCURRENCY, this::verifyGroup), null);
   }
 
   public GroupDigests verifyGroup(GroupId group) {

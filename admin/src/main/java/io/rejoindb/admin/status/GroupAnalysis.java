@@ -85,7 +85,7 @@ public final class GroupAnalysis {
         null,
         explanation.reason(),
         explanation.advice(),
-        SlotMap.formatRanges(view.getOwnership().getOwnedSlots().ranges()),
+        formatSlots(),
         view.getOwnership().moves(),
         leader.core().commitPosition().index(),
         members,
@@ -119,7 +119,7 @@ public final class GroupAnalysis {
         obstacle == null ? null : obstacle.kind(),
         explanation.reason(),
         explanation.advice(),
-        SlotMap.formatRanges(view.getOwnership().getOwnedSlots().ranges()),
+        formatSlots(),
         view.getOwnership().moves(),
         responders.stream()
             .map(responder -> responder.core().commitPosition().index())
@@ -138,6 +138,12 @@ public final class GroupAnalysis {
                 StatusText.formatNames(unknownMembers.stream().map(Observation::name).toList()),
                 unknownMembers.getFirst().failure()),
         "Check the password, the [tls] settings, the certificates' dates, DNS and the network from this machine. Restart nothing on this evidence.");
+  }
+
+  private String formatSlots() {
+    return view.hasReportedOwnership()
+        ? SlotMap.formatRanges(view.getOwnership().getOwnedSlots().ranges())
+        : "unknown";
   }
 
   private Explanation explainUnconfirmedSlots() {

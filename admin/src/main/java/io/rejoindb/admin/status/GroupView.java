@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -113,6 +114,14 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .map(SlotsReport::ownership)
         .findFirst()
         .orElseGet(() -> SlotOwnership.createInitial(layout.getInitialSlots(group)));
+  }
+
+  /** Returns whether {@link #getOwnership} is from a data member that has the group's log. */
+  boolean hasReportedOwnership() {
+    return getResponders().stream()
+        .anyMatch(responder ->
+            responder.report().kind() == MemberKind.DATA
+                && !responder.report().lastPosition().equals(LogPosition.ZERO));
   }
 
   /**

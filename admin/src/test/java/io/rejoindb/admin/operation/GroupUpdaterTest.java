@@ -139,6 +139,28 @@ class GroupUpdaterTest {
         .isEqualTo(isFinalized ? GroupFormat.LATEST : GroupFormat.SLOT_TAGS);
   }
 
+  @Test
+  void repeatedAdditionDoesNotFinalizeItsGroups(@TempDir Path clusterDirectory) throws IOException {
+    cluster =
+        FakeCluster.createHealthy(
+            clusterDirectory, new ClusterLayout("orders", 1, 5, 1).withAddedGroups(1));
+    List<GroupId> addedGroups = List.of(new GroupId(1));
+    for (GroupId group : cluster.config.getLayout().getGroups()) {
+      cluster.getProcesses(group).forEach(process -> configureProcess(process, 1, WINDOW_MILLIS));
+    }
+    GroupUpdater.initializeGroups(
+        cluster.client, addedGroups, FakeCluster.createPoller(Duration.ofMinutes(1)));
+    cluster.stopProcess("orders-1-3");
+    assertThatThrownBy(() -> finalizeUpgrade(Duration.ZERO))
+        .hasMessageContaining("orders-1-3 does not answer");
+
+    GroupUpdater.initializeGroups(
+        cluster.client, addedGroups, FakeCluster.createPoller(Duration.ofMinutes(1)));
+
+    assertThat(cluster.getProcess("orders-1-0").configuration.activeFormat())
+        .isEqualTo(GroupFormat.SLOT_TAGS);
+  }
+
   private void assertFinalizationWaits(String expectedReason) {
     assertThatThrownBy(() -> finalizeUpgrade(Duration.ZERO)).hasMessageContaining(expectedReason);
     assertThat(cluster.sentActions).isEmpty();

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,5 +36,24 @@ class StateVerifierTest {
         new StateVerifier(cluster.client, () -> FakeCluster.createPoller(Duration.ofSeconds(1)));
 
     assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
+  }
+
+  @Test
+  void identicalReplicasDoNotSufficeWhileTheOwnersOfTheSlotsAreUnknown() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.digestReport =
+        Json.parse(
+            "{\"state\": \"COMPUTED\", \"index\": 7, \"detail\": \"ab\", \"row_count\": 1, \"files_verified\": true}",
+            DigestReport.class);
+    StateVerifier verifier =
+        new StateVerifier(cluster.client, () -> FakeCluster.createPoller(Duration.ofMillis(100)));
+    assertThat(verifier.verifyCluster().isSuccessful()).isTrue();
+    cluster.getProcess("orders-0-0").slots =
+        new SlotsReport(new GroupId(0), false, SlotOwnership.createInitial(List.of()), List.of());
+
+    StateVerifier.Result result = verifier.verifyCluster();
+
+    assertThat(result.isIdentical()).isTrue();
+    assertThat(result.isSuccessful()).isFalse();
   }
 }

@@ -170,6 +170,17 @@ class SlotOperationsTest {
   }
 
   @Test
+  void statusShowsNoSlotsThatOnlyTheLayoutOrAnEmptyVolumeGives() {
+    assignAtTarget(1, null);
+    cluster.setLeader(SOURCE, null);
+    cluster.getProcesses(SOURCE).forEach(process -> process.running = false);
+    assertThat(cluster.client.getGroupStatus(SOURCE).slots()).isEqualTo("unknown");
+
+    source.wipe();
+    assertThat(cluster.client.getGroupStatus(SOURCE).slots()).isEqualTo("unknown");
+  }
+
+  @Test
   void doesNotRestartAnAbortedMove() {
     SlotOwnership aborted =
         source
