@@ -11,6 +11,8 @@ because a later one lacks the writes that a forced recovery lost. `aTimeIsRestor
 
 **Open: skewed clocks.** Shifting one group's time would break the promise for its other slots. A fix must take the moving slots from another instant than the rest of their group, which for `restore` means rewriting a store; it was not built.
 Under load, some of these times have no right state at all: if the target's clock is 2 s behind, its write from before the time can build on one that the source took over a second after the time.
+Moving the time back by up to a minute was tried. It made the test below pass, but an export then succeeded without a write that the target had acknowledged before the time,
+so it was undone; `aTimeWithoutARightStateIsRefused` has that case.
 The error names the latest earlier time that works. `MovedSlotsRestoreTest.aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind` is expected to fail.
 
 **Fixed: the feed.** `FeedStarterTest` shows that a feed opens while slots move.

@@ -114,7 +114,7 @@ public final class ClusterRestore {
                           Collectors.toMap(name -> name, name -> volumes.resolve(name.value())));
               try {
                 VolumeRestore.restoreVolumes(
-                    point, highestEpoch, config, group, directories, directory);
+                    point, highestEpoch, config, group, directories, directory, _ -> {});
               } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
               }

@@ -7,10 +7,12 @@ import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.PrivateFiles;
@@ -40,6 +42,8 @@ public final class MemberRestore {
    * @param ownershipRevisions that of each group at the point, by its id; null in the file of an
    *     earlier release
    * @param highestEpoch as from {@link RestorePoint#findHighestEpoch}; 0 in such a file
+   * @param earlyEndIndexes the last index of each group without slots whose archive does not reach
+   *     the time, by its id; null in such a file
    */
   private record Plan(
       int format,
@@ -48,7 +52,8 @@ public final class MemberRestore {
       Instant backupStartedAt,
       @Nullable Instant time,
       @Nullable Map<Integer, Long> ownershipRevisions,
-      int highestEpoch) {
+      int highestEpoch,
+      @Nullable Map<Integer, LogIndex> earlyEndIndexes) {
     Plan {
       if (format != FORMAT) {
         throw new IllegalArgumentException(
@@ -62,8 +67,16 @@ public final class MemberRestore {
 
   static void writePlan(RestorePoint point, ClusterConfig config) throws IOException {
     Map<Integer, Long> ownershipRevisions = new TreeMap<>();
+    Map<Integer, LogIndex> earlyEndIndexes = new TreeMap<>();
+    Path workDirectory = requireNonNull(config.getFile().getParent());
     for (GroupId group : config.getLayout().getGroups()) {
-      ownershipRevisions.put(group.value(), point.readOwnership(group).revision());
+      SlotOwnership ownership = point.readOwnership(group);
+      ownershipRevisions.put(group.value(), ownership.revision());
+      if (point.time() != null && ownership.getOwnedSlots().isEmpty()) {
+        try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
+          store.findEarlyEndIndex().ifPresent(index -> earlyEndIndexes.put(group.value(), index));
+        }
+      }
     }
     Plan plan =
         new Plan(
@@ -73,7 +86,8 @@ public final class MemberRestore {
             point.manifest().startedAt(),
             point.time(),
             ownershipRevisions,
-            point.findHighestEpoch());
+            point.findHighestEpoch(),
+            earlyEndIndexes);
     TextFiles.createFile(
         config.getFile().resolveSibling(FILE_NAME),
         Json.formatIndented(plan) + "\n",
@@ -105,7 +119,13 @@ public final class MemberRestore {
     }
     checkGroupIsStopped(config, group);
     VolumeRestore.restoreVolumes(
-        point, plan.highestEpoch(), config, group, Map.of(name, volume), workDirectory);
+        point,
+        plan.highestEpoch(),
+        config,
+        group,
+        Map.of(name, volume),
+        workDirectory,
+        store -> checkLastIndex(plan, group, store));
     TextFiles.syncDirectory(volume.toRealPath().resolve(".."));
     return point;
   }
@@ -166,6 +186,19 @@ public final class MemberRestore {
                   revision,
                   FILE_NAME,
                   expectedRevision));
+    }
+  }
+
+  /** The volumes of a group share one history, so they must all hold the same entries. */
+  private static void checkLastIndex(Plan plan, GroupId group, RestoredStore store) {
+    LogIndex expectedIndex =
+        plan.earlyEndIndexes() == null ? null : plan.earlyEndIndexes().get(group.value());
+    if (expectedIndex == null) {
+      store.checkComplete();
+    } else if (!expectedIndex.equals(store.getLastIndex())) {
+      throw new AdminException(
+          "the archive of group %s restores it to index %s, but %s expects %s; copy the archive again, or repeat restore --no-volumes"
+              .formatted(group, store.getLastIndex(), FILE_NAME, expectedIndex));
     }
   }
 

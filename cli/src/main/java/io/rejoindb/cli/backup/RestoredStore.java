@@ -6,6 +6,7 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.RecordScanner;
 import io.rejoindb.records.keyspace.LoggedState;
@@ -27,6 +28,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,15 @@ public final class RestoredStore implements AutoCloseable {
     if (gap != null) {
       throw gap;
     }
+  }
+
+  /** Returns the index of the last entry if the archive ends early. */
+  Optional<LogIndex> findEarlyEndIndex() {
+    return gap == null ? Optional.empty() : Optional.of(getLastIndex());
+  }
+
+  LogIndex getLastIndex() {
+    return requireNonNull(store).getAppliedState().position().index();
   }
 
   /**
@@ -188,9 +199,7 @@ public final class RestoredStore implements AutoCloseable {
   private MarkSequence createMarkSequence() {
     try (RowSnapshot snapshot = openSnapshot()) {
       return new MarkSequence(
-          requireNonNull(store).getAppliedState().position().index(),
-          Timeline.readLastMark(snapshot),
-          LoggedState.readClockMillis(snapshot));
+          getLastIndex(), Timeline.readLastMark(snapshot), LoggedState.readClockMillis(snapshot));
     }
   }
 

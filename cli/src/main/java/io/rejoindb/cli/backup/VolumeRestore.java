@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,6 +56,7 @@ final class VolumeRestore {
    * empty.
    *
    * @param highestEpoch as from {@link RestorePoint#findHighestEpoch}
+   * @param storeCheck may refuse the restored state before any volume is written
    */
   static void restoreVolumes(
       RestorePoint point,
@@ -62,7 +64,8 @@ final class VolumeRestore {
       ClusterConfig config,
       GroupId group,
       Map<MemberName, Path> directories,
-      Path workDirectory)
+      Path workDirectory,
+      Consumer<RestoredStore> storeCheck)
       throws IOException {
     RandomGenerator ids = createIdGenerator(config.getClusterId(), group);
     Map<MemberName, GenerationId> generationIds = new HashMap<>();
@@ -77,6 +80,7 @@ final class VolumeRestore {
         .getWitnesses(group)
         .forEach(name -> seats.add(Seat.createAbsent(name, MemberKind.WITNESS)));
     try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
+      storeCheck.accept(store);
       LogPosition base = store.writeCheckpoint(CHECKPOINT_DIRECTORY);
       LogPosition position = new LogPosition(base.term().next(), base.index().next());
       MembershipEntry membership = new MembershipEntry(position, new Membership(seats));

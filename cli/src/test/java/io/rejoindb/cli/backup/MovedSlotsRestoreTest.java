@@ -99,6 +99,24 @@ class MovedSlotsRestoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10})
+  void volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex(int archiveEndSeconds)
+      throws IOException {
+    Path outdatedCopy = directory.resolve("copy");
+    Directories.copyTree(backups, outdatedCopy);
+    cluster.getGroup(0).archiveAt(10);
+    cluster.getGroup(1).archiveAt(10);
+    cluster.getGroup(2).commitEmptyEntry().archiveAt(3, archiveEndSeconds);
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
+
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .hasMessageContaining("the archive of group 2");
+      assertThat(restoreVolume(config, backups)).isNotEmptyDirectory();
+    }
+  }
+
   @Test
   void aGroupThatSlotsPassedThroughAfterTheBackupIsRestoredAsRemoved() throws IOException {
     GroupId laterGroup = new GroupId(3);
@@ -122,6 +140,17 @@ class MovedSlotsRestoreTest {
     moveSlots(3);
 
     assertThat(exportGroups(4.5)).contains("{b}moved");
+  }
+
+  /** The target's write from before the time builds on the source's from over a second after it. */
+  @Test
+  void aTimeWithoutARightStateIsRefused() throws IOException {
+    cluster.getGroup(0).writeKey("{b}late", 5.9);
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 6, 3);
+    cluster.getGroup(2).writeKey("{b}late", 3).writeKey("{b}acknowledged", 3.1);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(4.5, 0, 2)).hasMessageContaining("have no single owner");
   }
 
   @Test
