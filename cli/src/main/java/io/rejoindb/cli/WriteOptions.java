@@ -26,7 +26,8 @@ final class WriteOptions {
       converter = PositiveIntegerConverter.class,
       defaultValue = "4",
       paramLabel = "COUNT",
-      description = "How many files or groups to write at once (default: ${DEFAULT-VALUE}).")
+      description =
+          "How many groups, or files of an export, to write at once (default: ${DEFAULT-VALUE}).")
   int parallelism;
 
   @Option(

@@ -16,9 +16,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -56,34 +56,40 @@ public final class RecordImport {
   }
 
   /**
-   * Imports {@code paths}, each a file or the directory of an export. It writes nothing if one is
-   * invalid.
+   * Imports {@code paths} in order, each a file or the directory of an export, whose files share no
+   * key. It writes nothing if one is invalid.
    */
   public WriteCounts importFiles(List<Path> paths) throws IOException {
-    Map<Path, OptionalLong> expectedChecksums = new LinkedHashMap<>();
+    List<List<Input>> inputsByPath = new ArrayList<>();
     for (Path path : paths) {
-      if (!Files.isDirectory(path)) {
-        expectedChecksums.put(path, OptionalLong.empty());
-        continue;
-      }
-      Map<String, Long> checksums = ExportManifest.read(path).checksums();
-      if (checksums == null) {
-        throw new ConfigException(path + " is an unfinished export; run export again");
-      }
-      checksums.forEach(
-          (name, checksum) -> expectedChecksums.put(path.resolve(name), OptionalLong.of(checksum)));
+      inputsByPath.add(validatePath(path));
     }
-    List<Input> inputs =
-        Parallel.map(
-            expectedChecksums.entrySet(),
-            options.parallelism(),
-            entry -> validateFile(entry.getKey(), entry.getValue()));
-    WriteCounts counts =
-        WriteCounts.sum(Parallel.map(inputs, options.parallelism(), this::importFile));
-    for (Input input : inputs) {
+    List<WriteCounts> counts = new ArrayList<>();
+    // The first write of a missing key remains, so the file whose value prevails comes first.
+    for (List<Input> inputs : options.overwrites() ? inputsByPath.reversed() : inputsByPath) {
+      counts.addAll(Parallel.map(inputs, options.parallelism(), this::importMissingRecords));
+    }
+    for (List<Input> inputs : inputsByPath) {
+      counts.addAll(Parallel.map(inputs, options.parallelism(), this::importRemainingLines));
+    }
+    for (Input input : inputsByPath.stream().flatMap(List::stream).toList()) {
       Files.deleteIfExists(getProgressFile(input));
     }
-    return counts;
+    return WriteCounts.sum(counts);
+  }
+
+  private List<Input> validatePath(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(validateFile(path, OptionalLong.empty()));
+    }
+    Map<String, Long> checksums = ExportManifest.read(path).checksums();
+    if (checksums == null) {
+      throw new ConfigException(path + " is an unfinished export; run export again");
+    }
+    return Parallel.map(
+        checksums.entrySet(),
+        options.parallelism(),
+        entry -> validateFile(path.resolve(entry.getKey()), OptionalLong.of(entry.getValue())));
   }
 
   private static Input validateFile(Path file, OptionalLong expectedChecksum) {
@@ -106,9 +112,9 @@ public final class RecordImport {
     }
   }
 
-  private WriteCounts importFile(Input input) {
-    Path progressFile = getProgressFile(input);
-    int doneLineCount = Math.clamp(readProgress(progressFile), 0, Integer.MAX_VALUE - 1);
+  /** Writes again the records of the finished lines whose keys no longer exist. */
+  private WriteCounts importMissingRecords(Input input) {
+    int doneLineCount = countDoneLines(input);
     BitSet missingLines = findMissingLines(input.file(), doneLineCount);
     if (options.overwrites()) {
       clearReplacedLines(input.file(), missingLines);
@@ -121,21 +127,35 @@ public final class RecordImport {
                     ? ""
                     : ", and %d earlier records whose keys no longer exist"
                         .formatted(missingLines.cardinality())));
-    RecordWriter writer = new RecordWriter(client, options);
     // A client may create a missing key at any time, and a finished line must not replace that.
-    RecordWriter missingWriter = new RecordWriter(client, options.withoutOverwriting());
+    RecordWriter writer = new RecordWriter(client, options.withoutOverwriting());
     try (RecordParser parser = new RecordParser(input.file())) {
-      Change.Write part = parser.readPart();
-      for (boolean isMissing = false;
-          part != null && parser.getLineNumber() <= doneLineCount;
-          part = parser.readPart()) {
+      boolean isMissing = false;
+      for (Change.Write part;
+          !missingLines.isEmpty()
+              && (part = parser.readPart()) != null
+              && parser.getLineNumber() <= doneLineCount; ) {
         isMissing =
             part.baseKey() == null ? missingLines.get((int) parser.getLineNumber()) : isMissing;
         if (isMissing) {
-          missingWriter.addPart(part);
+          writer.addPart(part);
         }
       }
-      WriteCounts missingCounts = missingWriter.flush();
+      return writer.flush();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private WriteCounts importRemainingLines(Input input) {
+    Path progressFile = getProgressFile(input);
+    int doneLineCount = countDoneLines(input);
+    RecordWriter writer = new RecordWriter(client, options);
+    try (RecordParser parser = new RecordParser(input.file())) {
+      Change.Write part = parser.readPart();
+      while (part != null && parser.getLineNumber() <= doneLineCount) {
+        part = parser.readPart();
+      }
       for (long saveNanos = System.nanoTime(); part != null; part = parser.readPart()) {
         if (part.baseKey() == null && System.nanoTime() - saveNanos >= 0) {
           var _ = saveProgress(writer, progressFile, parser.getLineNumber() - 1);
@@ -143,11 +163,14 @@ public final class RecordImport {
         }
         writer.addPart(part);
       }
-      return WriteCounts.sum(
-          List.of(missingCounts, saveProgress(writer, progressFile, parser.getLineNumber())));
+      return saveProgress(writer, progressFile, parser.getLineNumber());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private int countDoneLines(Input input) {
+    return Math.clamp(readProgress(getProgressFile(input)), 0, Integer.MAX_VALUE - 1);
   }
 
   /**

@@ -46,11 +46,14 @@ final class RecordParser implements AutoCloseable {
 
   private static final Pattern EXPIRY = Pattern.compile("0|[0-9]{12,19}");
 
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private final Path file;
   private final LineReader lines;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private long lineNumber;
   private byte @Nullable [] previousHashKey;
+  private long previousExpiryTime;
 
   RecordParser(Path file) throws IOException {
     this.file = file;
@@ -79,10 +82,11 @@ final class RecordParser implements AutoCloseable {
                   + " bytes; continue a large hash in hpatch lines");
         }
         String line = decoder.decode(ByteBuffer.wrap(bytes)).toString();
-        if (!line.isBlank()) {
+        if (!line.replace(BYTE_ORDER_MARK, "").isBlank()) {
           Change.Write part =
               parsePart(requireObject(Json.parse(line, JsonElement.class), "the line"));
           previousHashKey = part instanceof Change.HashWrite ? part.key() : null;
+          previousExpiryTime = part.expiryTime();
           return part;
         }
       } catch (CharacterCodingException invalid) {
@@ -131,6 +135,9 @@ final class RecordParser implements AutoCloseable {
         !isContinuation
             || (Arrays.equals(key, previousHashKey) && json.get("key").equals(json.get("base"))),
         "an hpatch must continue the hash of the previous line");
+    checkInput(
+        !isContinuation || expiryTime == previousExpiryTime,
+        "an hpatch must have the expiry of its hash, " + previousExpiryTime);
     List<HashField> fields = new ArrayList<>();
     for (String property : List.of("fields", "base64_fields")) {
       for (Map.Entry<String, JsonElement> field :

@@ -47,15 +47,24 @@ public record RecordRestore(
 
   private GroupId checkGroup(RestorePoint point, GroupId group) {
     try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
-      store.checkComplete();
+      checkStore(store);
       return group;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
+  /** Throws if the records cannot be read, or the other keys cannot be found for deletion. */
+  private void checkStore(RestoredStore store) {
+    store.checkComplete();
+    if (admin != null) {
+      var _ = findLiveOwners(admin, store);
+    }
+  }
+
   private WriteCounts restoreGroup(RestorePoint point, GroupId group) {
     try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
+      checkStore(store);
       RecordWriter writer = new RecordWriter(client, options);
       store.scanRecords(selection.getSlots(), selection.getPrefixBytes(), writer::addPart);
       WriteCounts counts = writer.flush();

@@ -30,6 +30,18 @@ class RecordParserTest {
     }
   }
 
+  @Test
+  void skipsABlankLineAfterAByteOrderMark() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("input"),
+            "\uFEFF\r\n{\"kind\":\"set\",\"key\":\"a\",\"value\":\"1\"}");
+
+    try (RecordParser parser = new RecordParser(file)) {
+      assertThat(parser.readPart()).isInstanceOf(Change.StringWrite.class);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -50,6 +62,7 @@ class RecordParserTest {
           {"kind":"set","key":"LONG","value":""} | key has 5000 bytes
           {"kind":"hash","key":"a","fields":{}} | a hash needs a field
           {"kind":"hpatch","key":"a","base":"a","fields":{"f":"1"}} | must continue the hash
+          {"kind":"hpatch","key":"h","base":"h","expiry":1799412000000} | must have the expiry of its hash, 0
           """)
   void namesTheLineAndTheCause(String line, String expectedMessage) throws IOException {
     Path file = directory.resolve("input");
