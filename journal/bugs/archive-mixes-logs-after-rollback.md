@@ -16,8 +16,11 @@ A check of the next entry alone was rejected, because an idle group has none. So
 **Cost.** 16 more bytes in a request, only in group format 5; `mark` and `archive_branch` in a manifest. Earlier builds restore such a backup, but refuse its later times. Speed was not measured.
 
 **Before format 5.** Those entries have no mark, so the same loss remained until `finalize-upgrade`. The logged clock identifies them instead, which needs nothing new from the leader. On each new connection, the archiver
-reads its last data entry again and compares the clocks. Without one, and for a backup that is ahead, the entry at the backup's position must not be from after the backup. A replay compares the clock of the backup with that of the archive. That costs one request for each connection and backup.
+reads the leader's log backwards to the last data entry, and compares its clock with that of the archive, or else of the backup's checkpoint. A replay compares the clock of the backup with that of the archive.
+That costs a request for each entry without data and each earlier term on the way.
 
-**Limit.** Without marks, nothing is compared if no member has that entry any more, or if there is only a backup and the new entry at its position has no data. Starting a gap then was rejected: an idle group's last data entry can be compacted without any rollback.
+The first version only checked that the entry at the backup's position was not from after the backup. It missed a lost write whose position had gone to an entry without data, such as a marker of `verify`.
+It also accepted a log that no longer had the entry, to spare an idle group a gap. Logs are cut by size, so that state is rare, and it now counts as a rollback.
+The cost is a gap and a backup at each new connection to such a group, until its next write or `finalize-upgrade`.
 
-**Tests.** `MarkSequenceTest`, and in `RestoreCompletenessTest`, `aRollbackOfAllVolumesDoesNotMixTwoLogs` and `aRollbackOfAGroupWithoutMarksDoesNotMixTwoLogs`.
+**Tests.** `MarkSequenceTest`, `LoggedClockCheckTest`, and in `RestoreCompletenessTest`, `aBackupWithoutMarksIsNotContinuedByEntriesWithoutData`, `aRollbackOfAllVolumesDoesNotMixTwoLogs` and `aRollbackOfAGroupWithoutMarksDoesNotMixTwoLogs`.

@@ -122,6 +122,50 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  @EnabledIfEnvironmentVariable(named = "REJOINDB_EARLIER_LAUNCHER", matches = ".+")
+  void deleteOthersChangesNothingBeforeTheFormatWithMoves() throws Exception {
+    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_EARLIER_LAUNCHER"))));
+    client.execute(Commands.set(LOW_KEY, "1"));
+    createBackup();
+    client.execute(Commands.delete(LOW_KEY));
+
+    assertThat(restoreRecords("--overwrite").errorOutput()).contains("finalize-upgrade");
+    assertThat(client.execute(Commands.exists(LOW_KEY))).isFalse();
+  }
+
+  @Test
+  void importOverwritesInTheOrderOfItsArguments() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    Path directory = clusters.createDirectory();
+    String line = "{\"kind\":\"set\",\"key\":\"%s\",\"value\":\"%s\"}\n";
+    Path first =
+        Files.writeString(
+            directory.resolve("first"),
+            line.formatted(HIGH_KEY, "1").repeat(200) + line.formatted(LOW_KEY, "earlier"));
+    Path second = Files.writeString(directory.resolve("second"), line.formatted(LOW_KEY, "later"));
+
+    Cli.assertSucceeds(
+        "import", configOption, "--overwrite", "--progress-directory=" + directory, first, second);
+
+    assertThat(exportRecords(configOption)).contains("later").doesNotContain("earlier");
+  }
+
+  @Test
+  void anArchiverWhoseWriteHangsIsBehind() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    Cli archiver = startArchiver();
+    // The archiver writes this file at a change of ownership, and a FIFO blocks until it is read.
+    try (Stream<Path> histories = Files.list(backups.resolve("archive/group-0"))) {
+      Path file = histories.findFirst().orElseThrow().resolve("ownership.partial");
+      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+    }
+
+    Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
+
+    archiver.waitForOutput("Group 0: behind");
+  }
+
+  @Test
   void aBackupDoesNotInheritADamagedHash() throws Exception {
     startCluster(1, Cli.getLauncher());
     byte[] value = new byte[3 << 20];
@@ -453,7 +497,26 @@ class RestoreCompletenessTest {
     }
   }
 
-  private void assertRollbackMixesNoLogs(boolean hasOnlyBackup, int newKeyCount) throws Exception {
+  /** The markers of {@code verify} take the position of the lost write, and have no clock. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
+  void aBackupWithoutMarksIsNotContinuedByEntriesWithoutData() throws Exception {
+    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
+    Map<MemberName, Path> copies = restartWithCopiedVolumes();
+    writeKeys("lost:", 1);
+    createBackup();
+    rollBackVolumes(copies);
+    for (int count = 0; count < 5; count++) {
+      Cli.run("verify", configOption);
+    }
+
+    startArchiver();
+
+    assertThat(exportAt(Instant.now())).doesNotContain("lost:").hasLineCount(1);
+  }
+
+  /** Writes one key first, and returns the copies. */
+  private Map<MemberName, Path> restartWithCopiedVolumes() throws Exception {
     client.execute(Commands.set(LOW_KEY, "1"));
     cluster.killAll();
     Map<MemberName, Path> copies = new HashMap<>();
@@ -464,6 +527,21 @@ class RestoreCompletenessTest {
     }
     cluster.startAll();
     cluster.waitUntilHealthy();
+    return copies;
+  }
+
+  private void rollBackVolumes(Map<MemberName, Path> copies) throws Exception {
+    cluster.killAll();
+    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
+      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    client = clusters.connect(cluster);
+  }
+
+  private void assertRollbackMixesNoLogs(boolean hasOnlyBackup, int newKeyCount) throws Exception {
+    Map<MemberName, Path> copies = restartWithCopiedVolumes();
     Cli archiver = startArchiver();
     writeKeys("lost:", 20);
     Instant lostTime = Instant.now();
@@ -473,13 +551,7 @@ class RestoreCompletenessTest {
       Directories.deleteTree(backups.resolve("archive"));
       createBackup();
     }
-    cluster.killAll();
-    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
-      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
-    }
-    cluster.startAll();
-    cluster.waitUntilHealthy();
-    client = clusters.connect(cluster);
+    rollBackVolumes(copies);
     writeKeys("new:", newKeyCount);
     Instant unarchivedTime = Instant.now();
 

@@ -45,7 +45,7 @@ final class ArchiveWriter {
   private volatile boolean isDamaged;
   private LogPosition position;
   private EntryMark mark;
-  private @Nullable LoggedClockCheck lastClockCheck;
+  private long lastClockMillis;
   private @Nullable SlotOwnership ownership;
   private @Nullable Path segment;
   private long segmentBytes;
@@ -157,9 +157,9 @@ final class ArchiveWriter {
     return new ArchiveRequest(archive.historyId(), position, mark);
   }
 
-  /** Returns null if the archive has had no data entry since its start. */
-  @Nullable LoggedClockCheck findClockCheck() {
-    return lastClockCheck == null ? null : lastClockCheck.extendTo(position.index());
+  /** Returns the logged clock of the last data entry, or 0 if it has had none since its start. */
+  long getLastClockMillis() {
+    return lastClockMillis;
   }
 
   /** Appends the reply to {@link #createNextRequest}, and syncs it. Returns its size in bytes. */
@@ -198,15 +198,11 @@ final class ArchiveWriter {
   }
 
   private void recordEntries(ArchiveFrame frame) {
-    LogPosition previous = frame.after();
     for (LogEntry entry : frame.entries()) {
       EntryMark entryMark = LoggedState.readMark(entry);
       mark = entryMark.isPresent() ? entryMark : mark;
       long clockMillis = LoggedState.readClockMillis(entry);
-      if (clockMillis != 0) {
-        lastClockCheck = new LoggedClockCheck(previous, clockMillis, clockMillis, entry.index());
-      }
-      previous = entry.position();
+      lastClockMillis = clockMillis == 0 ? lastClockMillis : clockMillis;
     }
   }
 

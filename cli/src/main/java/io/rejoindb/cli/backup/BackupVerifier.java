@@ -1,11 +1,19 @@
 package io.rejoindb.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.LoggedState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +33,7 @@ final class BackupVerifier {
   private final Path backups;
   private final Consumer<String> progress;
   private final List<GroupArchiver> archivers = new CopyOnWriteArrayList<>();
+  private final Map<Instant, String> namesByStartTime = new ConcurrentHashMap<>();
   private volatile @Nullable NamedBackup latestBackup;
   private volatile @Nullable BackupManifest damagedManifest;
   private volatile boolean isFirstPassPending = true;
@@ -40,6 +49,7 @@ final class BackupVerifier {
 
   /** Takes the latest backup, and checks the names and sizes of its files at once. */
   void recordBackup(BackupRepository repository, String name, BackupManifest manifest) {
+    namesByStartTime.put(manifest.startedAt(), name);
     latestBackup = new NamedBackup(name, manifest);
     try {
       for (GroupBackup group : manifest.groups()) {
@@ -47,6 +57,20 @@ final class BackupVerifier {
       }
     } catch (AdminException | IOException damage) {
       reportDamage(manifest, damage);
+    }
+  }
+
+  /** Reads the logged clock of {@code group} in a recorded backup, unless that is damaged. */
+  OptionalLong readClockMillis(BackupManifest manifest, GroupId group) {
+    String name = requireNonNull(namesByStartTime.get(manifest.startedAt()));
+    try (BackupRepository repository = BackupRepository.openForReading(backups)) {
+      repository.verifyFileSizes(name, manifest.findGroup(group).orElseThrow());
+      return OptionalLong.of(
+          LoggedState.readClockMillis(
+              repository.getDisk(), BackupRepository.getGroupDirectory(name, group)));
+    } catch (AdminException | IOException damage) {
+      reportDamage(manifest, damage);
+      return OptionalLong.empty();
     }
   }
 

@@ -12,10 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -49,7 +49,7 @@ public final class ClusterArchiver {
   private final ClusterBackup.Options options;
   private final PeerClient peers;
   private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
-  private final Map<GroupId, Task> tasks = new HashMap<>();
+  private final Map<GroupId, Task> tasks = new ConcurrentHashMap<>();
   private final ArchiveCoverage coverage;
   private final BackupVerifier verifier;
   private volatile AdminClient admin;
@@ -83,6 +83,7 @@ public final class ClusterArchiver {
         LocalDisk lock =
             LocalDisk.lock(Files.createDirectories(backups.resolve(GroupArchive.DIRECTORY_NAME)))) {
       lock.lockForWriting();
+      Future<?> _ = threads.submit(archiver::reportLagRepeatedly);
       archiver.superviseGroups(threads);
     } finally {
       threads.shutdownNow();
@@ -125,6 +126,14 @@ public final class ClusterArchiver {
       }
       Thread.sleep(POLL_INTERVAL);
       reloadConfig();
+    }
+  }
+
+  /** Runs until it is interrupted, on a thread that uses no disk, since all others can block. */
+  private Void reportLagRepeatedly() throws InterruptedException {
+    while (true) {
+      Thread.sleep(POLL_INTERVAL);
+      tasks.values().forEach(task -> task.archiver.reportLag());
     }
   }
 

@@ -12,7 +12,6 @@ import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +43,7 @@ final class GroupArchiver {
 
   private static final Duration AGREED_TIME_POLL_DELAY = Duration.ofMillis(50);
   static final Duration MAX_CURRENT_LAG = Duration.ofSeconds(10);
+  private static final String CURRENT_STATE = "current";
 
   /** A backup that the leader at one connection has confirmed to be a prefix of its log. */
   private record ConfirmedBackup(GroupBackup backup, long connectionId) {}
@@ -59,6 +60,7 @@ final class GroupArchiver {
   private volatile @Nullable ArchiveWriter writer;
   private @Nullable ConfirmedBackup confirmedBackup;
   private @Nullable ConfirmedArchive confirmedArchive;
+  private boolean isLastWriteCompacted;
 
   /** The latest backup when the group's clock was last set back. Its time may be wrong. */
   private volatile @Nullable GroupBackup outdatedBackup;
@@ -66,7 +68,11 @@ final class GroupArchiver {
   /** The latest backup whose time the group's clock has reached, which {@code --time} selects. */
   private @Nullable GroupBackup usableBackup;
 
-  private String reportedState = "";
+  private volatile String reportedState = "";
+
+  /** The time of the last request whose reply had every committed entry, and is synced. */
+  private volatile long syncedRequestNanos = System.nanoTime();
+
   private long caughtUpNanos = System.nanoTime();
   private long bytesSinceCaughtUp;
 
@@ -132,17 +138,17 @@ final class GroupArchiver {
     long requestNanos = System.nanoTime();
     ArchiveReply reply = fetchReply(log, request);
     if (isBackupAhead && reply != null && reply.logEnd() == null) {
-      reply = confirmBackup(log, requireNonNull(latestBackup), reply);
+      reply = confirmBackup(log, requireNonNull(manifest), reply);
     }
     if (current != null && !request.mark().isPresent() && reply != null && reply.logEnd() == null) {
-      reply = confirmUnmarkedArchive(log, current, latestBackup, reply);
+      reply = confirmUnmarkedArchive(log, current, isBackupAhead ? null : manifest, reply);
     }
     if (reply == null) {
       reportState("waiting for a leader");
       return MAX_POLL_DELAY;
     }
     if (reply.logEnd() != null) {
-      return replaceWriter(request, reply, manifest);
+      return replaceWriter(request, reply, manifest, log.getConnectionId());
     }
     long coveredMillis = resolveClockDisagreement(reply.coveredMillis(), requestNanos);
     bytesSinceCaughtUp +=
@@ -159,6 +165,7 @@ final class GroupArchiver {
       }
       return reply.entries().isEmpty() ? AGREED_TIME_POLL_DELAY : Duration.ZERO;
     }
+    syncedRequestNanos = requestNanos;
     coverage.recordCaughtUp(group, requestNanos);
     reportState(
         coveredMillis < 0
@@ -200,7 +207,8 @@ final class GroupArchiver {
    * or null without a leader. A rollback may have removed entries that only the backup has.
    */
   private @Nullable ArchiveReply confirmBackup(
-      LogClient log, GroupBackup backup, ArchiveReply reply) {
+      LogClient log, BackupManifest manifest, ArchiveReply reply) {
+    GroupBackup backup = requireNonNull(findBackup(manifest));
     ConfirmedBackup expected = new ConfirmedBackup(backup, log.getConnectionId());
     if (expected.equals(confirmedBackup)) {
       return reply;
@@ -208,7 +216,7 @@ final class GroupArchiver {
     ArchiveReply confirmation = fetchReply(log, backup.createNextRequest());
     if (isConfirmation(confirmation)) {
       confirmation =
-          checkLoggedClock(log, backup.historyId(), LoggedClockCheck.ofBackup(backup), reply);
+          checkLoggedClock(log, backup.createNextRequest(), readBackupClock(manifest), reply);
     }
     if (isConfirmation(confirmation)) {
       confirmedBackup = expected;
@@ -218,39 +226,54 @@ final class GroupArchiver {
 
   /**
    * As {@link #confirmBackup}, for an archive whose requests have no mark for the leader to check.
+   *
+   * @param manifest null if the archive has not reached that backup
    */
   private @Nullable ArchiveReply confirmUnmarkedArchive(
-      LogClient log, ArchiveWriter current, @Nullable GroupBackup backup, ArchiveReply reply) {
+      LogClient log, ArchiveWriter current, @Nullable BackupManifest manifest, ArchiveReply reply) {
     ConfirmedArchive expected = new ConfirmedArchive(current, log.getConnectionId());
     if (expected.equals(confirmedArchive)) {
       return reply;
     }
-    LoggedClockCheck check = current.findClockCheck();
-    if (check == null && current.continuesBackup(backup)) {
-      check = LoggedClockCheck.ofBackup(requireNonNull(backup));
+    OptionalLong clockMillis = OptionalLong.empty();
+    if (current.getLastClockMillis() != 0) {
+      clockMillis = OptionalLong.of(current.getLastClockMillis());
+    } else if (current.continuesBackup(findBackup(manifest))) {
+      clockMillis = readBackupClock(requireNonNull(manifest));
     }
     ArchiveReply confirmation =
-        checkLoggedClock(log, current.createNextRequest().historyId(), check, reply);
+        checkLoggedClock(log, current.createNextRequest(), clockMillis, reply);
     if (isConfirmation(confirmation)) {
       confirmedArchive = expected;
     }
     return confirmation;
   }
 
+  /** Returns nothing if the leader checks the backup's mark instead, or if it is damaged. */
+  private OptionalLong readBackupClock(BackupManifest manifest) {
+    return requireNonNull(findBackup(manifest)).getMark().isPresent()
+        ? OptionalLong.empty()
+        : verifier.readClockMillis(manifest, group);
+  }
+
   /**
-   * Returns a refusal if the log contradicts {@code check}, null without a leader, or else {@code
-   * reply}.
+   * Returns {@code reply} if the last data entry before {@code next} has {@code clockMillis}, or
+   * that is empty. Otherwise it returns a refusal, or null without a leader.
    */
-  private static @Nullable ArchiveReply checkLoggedClock(
-      LogClient log, HistoryId historyId, @Nullable LoggedClockCheck check, ArchiveReply reply) {
-    if (check == null) {
+  private @Nullable ArchiveReply checkLoggedClock(
+      LogClient log, ArchiveRequest next, OptionalLong clockMillis, ArchiveReply reply) {
+    if (clockMillis.isEmpty()) {
       return reply;
     }
-    ArchiveReply overlap = log.fetchReply(new ArchiveRequest(historyId, check.after()));
-    if (overlap == null) {
-      return null;
-    }
-    return check.isContradictedBy(overlap.entries()) ? log.fetchReply(ArchiveRequest.PROBE) : reply;
+    LoggedClockCheck.Result result =
+        new LoggedClockCheck(next.historyId(), next.after(), clockMillis.getAsLong())
+            .compareWithLog(log::fetchReply);
+    isLastWriteCompacted = result == LoggedClockCheck.Result.COMPACTED;
+    return switch (result) {
+      case CONFIRMED -> reply;
+      case CONTRADICTED, COMPACTED -> log.fetchReply(ArchiveRequest.PROBE);
+      case UNAVAILABLE -> null;
+    };
   }
 
   private static boolean isConfirmation(@Nullable ArchiveReply reply) {
@@ -286,7 +309,7 @@ final class GroupArchiver {
   /** Returns the reported state while the slots may only be changing their owner. */
   private String describeCoverage() {
     if (coverage.isExact()) {
-      return "current";
+      return CURRENT_STATE;
     }
     SlotSet gapSlots = coverage.findGapSlots();
     return gapSlots.isEmpty()
@@ -308,7 +331,10 @@ final class GroupArchiver {
   }
 
   private Duration replaceWriter(
-      ArchiveRequest refused, ArchiveReply refusal, @Nullable BackupManifest manifest)
+      ArchiveRequest refused,
+      ArchiveReply refusal,
+      @Nullable BackupManifest manifest,
+      long connectionId)
       throws IOException {
     GroupBackup latestBackup = findBackup(manifest);
     ArchiveRequest logEnd = requireNonNull(refusal.logEnd());
@@ -330,10 +356,16 @@ final class GroupArchiver {
           ArchiveWriter.startArchive(
               archive, refused.after().index(), latestBackup, logEnd.after());
     } else {
-      reportState("GAP: its log was rolled back");
-      writer =
+      reportState(
+          isLastWriteCompacted
+              ? "GAP: its log lacks the last write, so a rollback cannot be excluded"
+              : "GAP: its log was rolled back");
+      isLastWriteCompacted = false;
+      ArchiveWriter branchWriter =
           ArchiveWriter.startArchive(
               archive.createNextBranch(), LogIndex.ZERO, null, logEnd.after());
+      writer = branchWriter;
+      confirmedArchive = new ConfirmedArchive(branchWriter, connectionId);
       return MAX_POLL_DELAY;
     }
     return Duration.ZERO;
@@ -347,7 +379,16 @@ final class GroupArchiver {
             .anyMatch(responder -> initialHistory.equals(responder.report().history()));
   }
 
-  private void reportState(String state) {
+  /** Withdraws {@code current} while {@link #archiveReply} blocks. Thread-safe. */
+  synchronized void reportLag() {
+    reportState(reportedState);
+  }
+
+  private synchronized void reportState(String observedState) {
+    boolean isOutdated =
+        observedState.equals(CURRENT_STATE)
+            && System.nanoTime() - syncedRequestNanos > MAX_CURRENT_LAG.toNanos();
+    String state = isOutdated ? "behind" : observedState;
     if (!state.equals(reportedState)) {
       reportedState = state;
       progress.accept("Group " + group + ": " + state);

@@ -1,45 +1,62 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
-import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.LoggedState;
-import java.util.List;
+import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.server.volume.ArchiveRequest;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a rollback among entries without marks: the entry that reuses a position has another
- * logged clock. The entry that follows {@code after} must have one from {@code minMillis} to {@code
- * maxMillis}, where 0 means none, and the further ones up to {@code lastIndex} must have none.
+ * Detects a rollback among entries without marks: the last data entry up to {@code position} then
+ * has another logged clock than {@code clockMillis}, which is 0 if there was no data entry.
  */
-record LoggedClockCheck(LogPosition after, long minMillis, long maxMillis, LogIndex lastIndex) {
+record LoggedClockCheck(HistoryId historyId, LogPosition position, long clockMillis) {
+  /** Bounds the requests for an entry that no log has. */
+  private static final int MAX_TERM_STEP = 100;
+
+  enum Result {
+    CONFIRMED,
+    CONTRADICTED,
+    /** The last data entry cannot be read any more, so a rollback is possible. */
+    COMPACTED,
+    UNAVAILABLE
+  }
+
   /**
-   * Checks the last entry of {@code backup}, or returns null if it has a mark or no entry. If that
-   * is the first of its term, no log has {@code after}, and the term alone identifies it.
+   * Reads the leader's log backwards from {@code position}, which it must have.
+   *
+   * @param replyFetcher returns null without a leader
    */
-  static @Nullable LoggedClockCheck ofBackup(GroupBackup backup) {
-    LogPosition last = backup.position();
-    if (backup.getMark().isPresent() || last.equals(LogPosition.ZERO)) {
-      return null;
+  Result compareWithLog(Function<ArchiveRequest, @Nullable ArchiveReply> replyFetcher) {
+    for (LogPosition current = position; !current.equals(LogPosition.ZERO); ) {
+      LogIndex index = new LogIndex(current.index().value() - 1);
+      long term = index.equals(LogIndex.ZERO) ? 0 : current.term().value();
+      long minTerm = Math.max(0, term - MAX_TERM_STEP);
+      ArchiveReply reply;
+      // A request needs the term of the previous entry, which may be an earlier one.
+      do {
+        current = new LogPosition(new Term(term), index);
+        reply = replyFetcher.apply(new ArchiveRequest(historyId, current));
+      } while (reply != null && reply.failure() != null && --term >= minTerm);
+      if (reply != null && reply.failure() != null) {
+        return Result.COMPACTED;
+      }
+      if (reply == null || reply.entries().isEmpty()) {
+        return Result.UNAVAILABLE;
+      }
+      long foundMillis = LoggedState.readClockMillis(reply.entries().getFirst());
+      if (foundMillis != 0) {
+        return compareClock(foundMillis);
+      }
     }
-    LogPosition previous = new LogPosition(last.term(), new LogIndex(last.index().value() - 1));
-    return new LoggedClockCheck(previous, 0, backup.timeMillis(), last.index());
+    return compareClock(0);
   }
 
-  LoggedClockCheck extendTo(LogIndex newLastIndex) {
-    return new LoggedClockCheck(after, minMillis, maxMillis, newLastIndex);
-  }
-
-  /** {@code entries} are those that follow {@code after} in the leader's log. */
-  boolean isContradictedBy(List<LogEntry> entries) {
-    return entries.stream()
-        .filter(entry -> lastIndex.isAtLeast(entry.index()))
-        .anyMatch(entry -> {
-          long clockMillis = LoggedState.readClockMillis(entry);
-          return entry.index().equals(after.index().next())
-              ? clockMillis < minMillis || clockMillis > maxMillis
-              : clockMillis != 0;
-        });
+  private Result compareClock(long foundMillis) {
+    return foundMillis == clockMillis ? Result.CONFIRMED : Result.CONTRADICTED;
   }
 }

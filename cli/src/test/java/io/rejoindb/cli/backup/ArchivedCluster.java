@@ -163,6 +163,10 @@ final class ArchivedCluster implements AutoCloseable {
       return this;
     }
 
+    List<LogEntry> getArchivedEntries() {
+      return archivedEntries;
+    }
+
     ArchiveRequest createNextRequest() {
       return writer.createNextRequest();
     }
