@@ -1,8 +1,17 @@
-# `force-recover` gives up an intact replica for a corrupt one
+# `force-recover` gave up an intact replica for a corrupt one
 
-**Found by** an independent test of the operator's tools, in 2 of 2 runs. **Open.** No fix has been tried, and the project has no test yet.
+**Found by** an independent test of the operator's tools, in 2 of 2 runs.
 
-**How it shows.** A group of five loses three volumes. The survivors have equal logs, compacted so far that an empty member needs a snapshot, and the first by name has a flipped bit in a blob file.
-The intact member sets its data aside for the forced history. The copy then finds the damage, and the source sets its data aside too. No running replica has a log; the intact bytes remain in `set-aside-1`.
+**How it showed.** A group of five lost three volumes. The survivors had equal logs, compacted so far that an empty member needed a snapshot, and the first by name had a flipped bit in a blob file.
+The intact member set its data aside for the forced history. The copy then found the damage, and the source set its data aside too. No running replica had a log; the intact bytes remained in `set-aside-1`.
 
-**Cause.** `ForcedRecovery.start` does not verify the source's store, as a donor does, before the others give up their data.
+**Cause.** `ForcedRecovery.start` did not verify the source's store, as a donor does, before the others gave up their data.
+
+**Fix.** The first request starts a verification of the store and the log, and is rejected. The command repeats it, as it does while a log is copied, and a request within a minute of a success starts the history.
+A corrupt source sets its data aside, and the command takes the next best log. Starting the history when the verification ends was rejected: the operator may have interrupted the command long before.
+
+**Other paths.** A snapshot and a copied log are verified in the staging directory before they replace anything. A member that deletes its store to make room for a snapshot does so only while a majority holds all that it has committed.
+
+**Cost.** A forced recovery reads the source's volume once more, and needs room for a flush. Entries that only the corrupt source had are not in the new history; they stay in its `set-aside-1`.
+
+**Test.** `CorruptRecoverySourceTest`.

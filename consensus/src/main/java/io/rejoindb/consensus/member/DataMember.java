@@ -25,6 +25,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.recovery.Assessor;
 import io.rejoindb.consensus.recovery.Coordinator;
 import io.rejoindb.consensus.recovery.ForcedRecovery;
+import io.rejoindb.consensus.recovery.SourceVerification;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.replication.Follower;
@@ -155,7 +156,13 @@ public final class DataMember implements MemberBehavior {
                 admissionState,
                 imageFetcher),
             new ForcedRecovery(
-                state, timers, shared.events(), shared.ports().random(), log, imageFetcher),
+                state,
+                timers,
+                shared.events(),
+                shared.ports().random(),
+                log,
+                imageFetcher,
+                new SourceVerification(shared.ports().storage(), timers)),
             leadership::startAfterRecovery);
     peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
     entryStream = new EntryStream(timers, log, leadership, peerLogs);

@@ -57,6 +57,12 @@ public interface ReplicaStorage {
     return false;
   }
 
+  /**
+   * Verifies the state machine and the log as they are on the disk. The result is false if that was
+   * not possible, as on a full disk. Corruption stops the core, as in any other read.
+   */
+  void verifyFiles(Consumer<Boolean> onFinished);
+
   /** Tells the next fetch that no entry up to {@code commitIndex} will be set aside. */
   default void markCommitted(LogIndex commitIndex) {}
 

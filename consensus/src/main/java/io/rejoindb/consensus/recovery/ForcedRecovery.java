@@ -38,6 +38,7 @@ public final class ForcedRecovery {
   private final RandomGenerator random;
   private final ReplicatedLog log;
   private final ImageFetcher imageFetcher;
+  private final SourceVerification sourceVerification;
   private final Timing timing;
 
   /** The volume's history when the current forced recovery started. */
@@ -49,13 +50,15 @@ public final class ForcedRecovery {
       EventEmitter events,
       RandomGenerator random,
       ReplicatedLog log,
-      ImageFetcher imageFetcher) {
+      ImageFetcher imageFetcher,
+      SourceVerification sourceVerification) {
     this.state = state;
     this.log = log;
     this.witnessDelayTimer = timers.createTimer();
     this.events = events;
     this.random = random;
     this.imageFetcher = imageFetcher;
+    this.sourceVerification = sourceVerification;
     this.timing = timers.getTiming();
   }
 
@@ -153,6 +156,10 @@ public final class ForcedRecovery {
     RecoveryObstacle obstacle = findTooFewMembers(evidence);
     if (obstacle != null) {
       return RequestResult.reject(obstacle.detail());
+    }
+    // The next request continues, so that an interrupted command starts nothing later.
+    if (!sourceVerification.consumeResult()) {
+      return RequestResult.reject(state.getName() + " is " + sourceVerification.startIfIdle());
     }
     parentHistory = evidence.getHistory();
     witnessDelayTimer.start(timing.witnessDelay());

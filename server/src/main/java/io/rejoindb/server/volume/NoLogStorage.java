@@ -33,6 +33,11 @@ public abstract class NoLogStorage implements ReplicaStorage {
   }
 
   @Override
+  public void verifyFiles(Consumer<Boolean> onFinished) {
+    throw createFailure("verifyFiles");
+  }
+
+  @Override
   public void retainLog(@Nullable LogIndex firstIndex) {}
 
   @Override

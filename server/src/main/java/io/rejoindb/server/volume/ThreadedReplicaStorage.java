@@ -167,6 +167,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public void verifyFiles(Consumer<Boolean> onFinished) {
+    verifier.startVerification(onFinished);
+  }
+
+  @Override
   public void markCommitted(LogIndex commitIndex) {
     volume.markCommitted(commitIndex);
   }

@@ -7,8 +7,12 @@ import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 
-/** Reads a volume's files for {@code verify}, in the background. Thread-safe. */
+/**
+ * Reads a volume's files for {@code verify} and {@code force-recover}, in the background.
+ * Thread-safe.
+ */
 public final class VolumeVerifier {
   private final Volume volume;
   private final StorageSupervisor supervisor;
@@ -35,6 +39,14 @@ public final class VolumeVerifier {
               : CompletableFuture.supplyAsync(this::readFiles, executor);
     }
     return latestResult;
+  }
+
+  /** Starts a verification, and passes its result to {@code onFinished} on the core's thread. */
+  void startVerification(Consumer<Boolean> onFinished) {
+    executor.execute(() -> {
+      boolean isComplete = readFiles();
+      supervisor.deliver(() -> onFinished.accept(isComplete));
+    });
   }
 
   /** Waits for the file that is being read. The storage has stopped. */

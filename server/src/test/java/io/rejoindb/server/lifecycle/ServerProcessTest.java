@@ -445,12 +445,12 @@ class ServerProcessTest {
     return cluster;
   }
 
-  private static boolean hasNoLag(GroupStatus group) {
+  static boolean hasNoLag(GroupStatus group) {
     return group.members().stream()
         .allMatch(member -> member.witness() || Long.valueOf(0).equals(member.lagEntryCount()));
   }
 
-  private static void replaceByEmptyDirectory(Path volume) throws IOException {
+  static void replaceByEmptyDirectory(Path volume) throws IOException {
     Files.move(volume, volume.resolveSibling("old-" + volume.getFileName()));
     Files.createDirectory(volume);
   }

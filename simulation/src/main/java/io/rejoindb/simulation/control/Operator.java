@@ -1,5 +1,7 @@
 package io.rejoindb.simulation.control;
 
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LossDeclaration;
@@ -72,12 +74,34 @@ public final class Operator {
   public boolean forceRecover() {
     Optional<CoreHost> best = findMostUpToDateCore().or(this::findRecipientOfOnlyLog);
     best.ifPresent(core -> {
-      sendRequest(core, "force-recover", Replica::forceRecover);
+      sendForceRecover(core);
       if (!core.getStorage().hasStore()) {
         restartOnEmptyVolume(core.getProcess());
       }
     });
     return best.isPresent();
+  }
+
+  /** Repeats the request once if it has started the verification of the volume. */
+  private void sendForceRecover(CoreHost core) {
+    sendRequest(
+        core,
+        "force-recover",
+        replica -> {
+          RequestResult result = replica.forceRecover();
+          if (core.getStorage().isVerifying()) {
+            repeatAfterVerification(core);
+          }
+          return result;
+        });
+  }
+
+  private void repeatAfterVerification(CoreHost core) {
+    if (!core.getStorage().isVerifying()) {
+      sendRequest(core, "force-recover", Replica::forceRecover);
+    } else if (!core.isClosed()) {
+      cluster.getEnvironment().loop().schedule(MILLISECOND, () -> repeatAfterVerification(core));
+    }
   }
 
   /**

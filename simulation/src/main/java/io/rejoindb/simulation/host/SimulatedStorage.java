@@ -16,6 +16,8 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.records.store.MemoryRowStore;
 import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ public final class SimulatedStorage implements ReplicaStorage {
   private LogIndex durableIndex;
   private LogPosition base;
   private boolean installing;
+  private boolean verifying;
 
   SimulatedStorage(Cluster cluster, CoreHost core, VolumeAccess access) {
     this.cluster = cluster;
@@ -67,6 +70,10 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   public boolean hasFoundCorruption() {
     return access.hasFoundCorruption();
+  }
+
+  public boolean isVerifying() {
+    return verifying;
   }
 
   public boolean hasStore() {
@@ -210,6 +217,27 @@ public final class SimulatedStorage implements ReplicaStorage {
   @Override
   public boolean isApplyWaitingForSpace() {
     return applies.isRepeating();
+  }
+
+  @Override
+  public void verifyFiles(Consumer<Boolean> onFinished) {
+    verifying = true;
+    background.submit(() -> {
+      boolean isComplete = tryVerifyFiles();
+      core.deliver(_ -> {
+        verifying = false;
+        onFinished.accept(isComplete);
+      });
+    });
+  }
+
+  private boolean tryVerifyFiles() throws IOException {
+    try {
+      getVolume().verifyFiles(() -> false);
+      return true;
+    } catch (DiskFullException | ImageUnavailableException _) {
+      return false;
+    }
   }
 
   @Override

@@ -1,0 +1,82 @@
+package io.rejoindb.server.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.records.store.RocksStateStore;
+import io.rejoindb.server.node.LifecycleEvent;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code force-recover} with two survivors, of which the one with the best log is corrupt. */
+class CorruptRecoverySourceTest {
+  private static final String BLOB_VALUE =
+      RandomGenerator.getDefault()
+          .ints(2L * RocksStateStore.MIN_BLOB_BYTES, 'a', 'z')
+          .mapToObj(Character::toString)
+          .collect(Collectors.joining());
+
+  @TempDir Path directory;
+  private InProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.abortAll();
+  }
+
+  @Test
+  void recoversFromTheIntactSurvivor() throws Exception {
+    cluster =
+        new InProcessCluster(
+            directory, new ClusterLayout("t", 1, 5, 0), Map.of("leaders.balance", false));
+    cluster.initialize();
+    assertThat(cluster.execute("SET order " + BLOB_VALUE)).isEqualTo("+OK");
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.getRun("t-0-1").stop();
+    cluster.getRun("t-0-2").stop();
+    // The remaining quorum includes t-0-0, whose log is then the best.
+    assertThat(cluster.execute("SET later write")).isEqualTo("+OK");
+    cluster.getRun("t-0-0").stop(); // Flushes its store.
+    cluster.abortAll();
+    damageBlobFile(cluster.getVolume("t-0-0"));
+    for (String name : List.of("t-0-2", "t-0-3", "t-0-4")) {
+      ServerProcessTest.replaceByEmptyDirectory(cluster.getVolume(name));
+    }
+    cluster.startAll();
+    cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+
+    List<ForcedRecovery.Outcome> outcomes =
+        new ForcedRecovery(cluster.getAdmin(), Set.of())
+            .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
+
+    assertThat(outcomes.getFirst().detail()).contains("from the log of t-0-1");
+    cluster.getRun("t-0-0").awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+    cluster.awaitGroup(GroupStatus::healthy);
+    assertThat(cluster.execute("GET order")).isEqualTo(BLOB_VALUE);
+  }
+
+  private static void damageBlobFile(Path volume) throws IOException {
+    try (DirectoryStream<Path> files =
+            Files.newDirectoryStream(volume.resolve("data-1/store"), "*.blob");
+        RandomAccessFile file = new RandomAccessFile(files.iterator().next().toFile(), "rwd")) {
+      file.seek(file.length() / 2);
+      int original = file.read();
+      file.seek(file.length() / 2);
+      file.write(~original);
+    }
+  }
+}
