@@ -155,20 +155,29 @@ final class CompoundFaults {
 
   /**
    * Wipes a majority, or nobody, and runs {@code force-recover} several times at random. Sometimes
-   * an abandoned run follows.
+   * an abandoned run precedes that, and sometimes one follows.
    */
   void wipeMajorityAndForce() {
+    if (random.drawChance(0.3)) {
+      abandonForcedRecovery(
+          () -> context.scheduleFault(context.drawLongDuration(), this::forceRecoveryRepeatedly));
+    } else {
+      forceRecoveryRepeatedly();
+    }
+  }
+
+  private void forceRecoveryRepeatedly() {
     wipeMajority();
     for (int i = 0; i < 3; i++) {
       context.scheduleFault(drawPhaseDuration(), context.getGroup().operator()::forceRecover);
     }
     if (random.drawChance(0.3)) {
-      context.scheduleFault(context.drawLongDuration(), this::abandonForcedRecovery);
+      context.scheduleFault(context.drawLongDuration(), () -> abandonForcedRecovery(() -> {}));
     }
   }
 
   /** Runs {@code force-recover} once, and goes back to the earlier volumes. */
-  private void abandonForcedRecovery() {
+  private void abandonForcedRecovery(Runnable onAbandoned) {
     Map<Member, SimulatedVolume> detached = wipeMajority();
     context.scheduleFault(
         drawPhaseDuration(),
@@ -176,7 +185,10 @@ final class CompoundFaults {
           context.getGroup().operator().forceRecover();
           context.scheduleFault(
               random.drawLogUniform(MILLISECOND, 500 * MILLISECOND),
-              () -> returnToVolumes(detached));
+              () -> {
+                returnToVolumes(detached);
+                onAbandoned.run();
+              });
         });
   }
 
