@@ -10,6 +10,6 @@
 Otherwise, if both epochs follow a recovery, both groups hold the slots, the confirming one at once. A first attempt without the record only held the slots.
 
 **Cost.** One row for each step with `--lost-group`. In a restored cluster, a recovered claimant no longer serves slots of which a returned group has a copy.
-A claim by an earlier release has no record, so such a claimant yields to a returned group that had been recovered or restored.
+A claim by an earlier release had no record, so such a claimant [yielded to a returned group](earlier-claimant-yields-to-returned-group.md). That fix has replaced the record.
 
 **Test.** The two tests `ReturnedGroupTest.groupThatIsForcedFrom...`, and `recoveredClaimantHoldsSlotsThatALostGroupHadConfirmed`.

@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -9,10 +10,14 @@ import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.records.serving.WriterHandle;
 import io.rejoindb.records.store.RowFamily;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What remains of a group's rows, moves and versions after it was named as lost. */
 class ReturnedGroupTest {
@@ -163,6 +168,56 @@ class ReturnedGroupTest {
 
     first.forceRecover(first.replica.log.size());
     assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+  }
+
+  @ParameterizedTest(name = "recoveries of the claimant: {0}")
+  @ValueSource(ints = {1, 2})
+  void claimantOfAnEarlierReleaseHoldsSlotsThatALostGroupHadConfirmed(int recoveryCount) {
+    recoverLostGroupTwice();
+    assignSlotsAsEarlierRelease(
+        SlotAssignment.computeAdoptionEpoch(lost.getOwnership().getHighestEpoch(SLOTS)));
+
+    assertRecoveriesKeepBothCopies(recoveryCount);
+  }
+
+  @Test
+  void groupThatAnEarlierReleaseConfirmedWithoutALostGroupHoldsItsSlots() {
+    recoverLostGroupTwice();
+    assignSlotsAsEarlierRelease(
+        lost.getOwnership().getHighestEpoch(SLOTS) + SlotAssignment.CONFIRMATION_EPOCH_STEP);
+
+    assertRecoveriesKeepBothCopies(1);
+  }
+
+  /** An earlier release starts no generation for {@code --lost-group}, and records no survey. */
+  private void assignSlotsAsEarlierRelease(long epoch) {
+    List<WriterHandle> writers = new ArrayList<>();
+    first.replica.service.setWriterListener(writers::add);
+    first.replica.restartSession();
+    writers
+        .getLast()
+        .openQueue()
+        .addTask(keyspace ->
+            keyspace.setOwnership(keyspace.getOwnership().assignSlots(SLOTS, epoch, null), SLOTS));
+    first.replica.runUntilIdle();
+    cluster.isolateGroups(lost);
+    first.rollBack(first.replica.log.size()); // Restores the listener of its mover.
+    assertThat(first.call("SET {t} claimed")).isEqualTo("OK");
+    cluster.isolateGroups();
+  }
+
+  private void assertRecoveriesKeepBothCopies(int recoveryCount) {
+    lost.publishHints();
+    for (int count = 0; count < recoveryCount; count++) {
+      first.forceRecover(first.replica.log.size());
+      assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    }
+    first.publishHints();
+    cluster.runFor(SURVEY_INTERVALS);
+    assertThat(lost.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    assertThat(resolveDisputes(lost).accepted()).isTrue();
+    cluster.runFor(SURVEY_INTERVALS);
+    assertThat(first.call("GET {t}")).isEqualTo("claimed");
   }
 
   @Test

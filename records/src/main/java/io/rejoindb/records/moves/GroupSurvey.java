@@ -77,10 +77,6 @@ final class GroupSurvey {
     return skippedGroups.stream().anyMatch(isLost);
   }
 
-  Set<GroupId> getSkippedGroups() {
-    return skippedGroups;
-  }
-
   void cancel() {
     isCancelled = true;
   }

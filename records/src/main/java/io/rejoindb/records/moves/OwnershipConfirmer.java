@@ -43,7 +43,7 @@ final class OwnershipConfirmer {
 
   private @Nullable GroupSurvey survey;
   private boolean hasFinishedSurvey;
-  private LostGroupRows lostGroupRows = LostGroupRows.EMPTY;
+  private NonOwnerRow nonOwnerRow = NonOwnerRow.EMPTY;
 
   /** The kinds of evidence that a slot belongs to a group, the strongest last. */
   private enum Evidence {
@@ -162,7 +162,7 @@ final class OwnershipConfirmer {
                   if (!keyspace.getOwnership().needsConfirmation()) {
                     return;
                   }
-                  lostGroupRows = LostGroupRows.readRows(keyspace);
+                  nonOwnerRow = NonOwnerRow.readRow(keyspace);
                   if ((slots.isEmpty() || keyspace.getKeyCount() == counts.total)
                       && yielded.equals(findYieldedSlots(keyspace.getOwnership(), reports))) {
                     SlotRows.addKeyCount(keyspace, -counts.yielded);
@@ -202,6 +202,7 @@ final class OwnershipConfirmer {
             reports,
             findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT);
     keyspace.setOwnership(own.assignSlots(kept, epoch, null).withNeedsConfirmation(false), kept);
+    nonOwnerRow.writeWithSurvey(keyspace, kept, epoch, reports);
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
     context.reservedVersion = 0;
     disputeMonitor.addReports(kept, reports);
@@ -226,13 +227,9 @@ final class OwnershipConfirmer {
    */
   static long chooseGeneration(
       MoveContext context, GroupSurvey survey, List<MoveReply.Report> reports, long epoch) {
-    if (!survey.hasSkippedLostGroup()) {
-      return epoch;
-    }
-    long firstEpoch =
-        SlotAssignment.startGeneration(epoch, findHighestEpoch(context, reports, SlotSet.ALL));
-    LostGroupRows.writeRow(context.writer.getKeyspace(), firstEpoch, survey.getSkippedGroups());
-    return firstEpoch;
+    return survey.hasSkippedLostGroup()
+        ? SlotAssignment.startGeneration(epoch, findHighestEpoch(context, reports, SlotSet.ALL))
+        : epoch;
   }
 
   /** Includes the hints, which are all that is left of a lost group. */
@@ -260,7 +257,7 @@ final class OwnershipConfirmer {
     BiConsumer<SlotRange, Claim> addClaim =
         (range, claim) -> {
           for (int slot = range.first(); slot <= range.last(); slot++) {
-            if (own.ownsSlot(slot) && outranksOwner(claim, own.getEpoch(slot))) {
+            if (own.ownsSlot(slot) && outranksOwner(claim, slot, own.getEpoch(slot))) {
               (claim.evidence == Evidence.NEWER_ROWS ? newerRowsBySlot : claimsBySlot)
                   .merge(slot, claim, Claim::chooseStronger);
             }
@@ -287,13 +284,13 @@ final class OwnershipConfirmer {
    * owner without a higher epoch may be a lost group, unless its slots are from a sibling history.
    * Then both keep their rows, and the {@link DisputeMonitor} applies.
    */
-  private boolean outranksOwner(Claim claim, long ownEpoch) {
+  private boolean outranksOwner(Claim claim, int slot, long ownEpoch) {
     return switch (claim.evidence) {
       case OWNED_UNCONFIRMED ->
           Claim.ORDER.compare(claim, new Claim(context.group, ownEpoch, claim.evidence)) > 0;
       case SERVED ->
           claim.epoch > ownEpoch
-              || lostGroupRows.isFromSiblingHistory(claim.group, claim.epoch, ownEpoch);
+              || nonOwnerRow.isFromSiblingHistory(slot, claim.group, claim.epoch, ownEpoch);
       case READY, GIVEN_AWAY, NEWER_ROWS -> claim.epoch > ownEpoch;
     };
   }

@@ -116,6 +116,7 @@ final class SlotAdopter {
           "group %s is deleting an incomplete copy of the slots; run again"
               .formatted(context.group));
     }
+    NonOwnerRow nonOwnerRow = NonOwnerRow.readRow(keyspace);
     for (SlotMove move : moves) {
       SlotTransfers.removeMove(keyspace, move);
       SlotSet rest = move.slots().subtract(slots);
@@ -142,6 +143,7 @@ final class SlotAdopter {
             SlotAssignment.computeAdoptionEpoch(
                 OwnershipConfirmer.findHighestEpoch(context, reports, slots)));
     SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
+    nonOwnerRow.writeWithSurvey(keyspace, slots, epoch, reports);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
     return RequestResult.accept(
