@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.consensus.model.LogIndex;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +69,30 @@ class DiskFullTest extends ServingFixture {
       replica.store.checkpoint("copy");
       assertThat(replica.store.getFlushedIndex().value()).isEqualTo(leader.getLog().size());
     }
+  }
+
+  /** The scrubber and the source of a snapshot repeat a checkpoint that has failed. */
+  @Test
+  void repeatedCheckpointsDoNotKeepTheStoreFromResuming() throws IOException {
+    try (TestReplica replica = new TestReplica(volume)) {
+      Path filler = volume.resolve("filler");
+      assertThatThrownBy(() -> Files.write(filler, new byte[VOLUME_BYTES]))
+          .hasMessageContaining("No space left");
+      replica.catchUpWith(leader);
+      assertThat(replica.failures.poll()).isInstanceOf(DiskFullException.class);
+      assertThat(tryCheckpoint(replica)).isFalse();
+      Files.delete(filler);
+
+      TestReplica.waitUntil(() -> tryCheckpoint(replica));
+
+      TestReplica.waitUntil(() -> tryCatchUp(replica));
+    }
+  }
+
+  private static boolean tryCheckpoint(TestReplica replica) {
+    Throwable failure = catchThrowable(() -> replica.store.checkpoint("copy"));
+    assertThat(failure == null || failure instanceof DiskFullException).as("%s", failure).isTrue();
+    return failure == null;
   }
 
   private boolean tryCatchUp(TestReplica replica) {

@@ -63,6 +63,20 @@ final class BatchWriter implements AutoCloseable {
     }
   }
 
+  /**
+   * Throws the background error that stops writes, if there is one. Any thread may call it, and
+   * must before a flush: RocksDB resumes only once no background job runs, and until then each
+   * requested flush is a job that fails and sleeps for 1 s.
+   */
+  void checkWritable() throws RocksDBException {
+    if (database.getLongProperty("rocksdb.background-errors") > 0) {
+      // The Java API has no getter for the error.
+      try (WriteBatch emptyBatch = new WriteBatch()) {
+        var _ = tryWriteBatch(emptyBatch);
+      }
+    }
+  }
+
   private boolean tryWriteBatch(WriteBatch batch) throws RocksDBException {
     try {
       database.write(immediateOptions, batch);

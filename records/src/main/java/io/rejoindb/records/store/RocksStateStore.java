@@ -361,12 +361,18 @@ public final class RocksStateStore implements StateStore, RowStore {
     }
   }
 
+  /** See {@link BatchWriter#checkWritable}. */
+  void checkWritable() throws RocksDBException {
+    writer.checkWritable();
+  }
+
   @Override
   public void requestFlush() throws IOException {
     try (FlushOptions flushOptions =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       // Requests repeat until the flush ends. Each would seal a memtable, until writes stop.
       if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
+        checkWritable();
         database.flush(flushOptions);
       }
     } catch (RocksDBException failure) {
@@ -381,6 +387,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   public void checkpoint(String directory) throws IOException {
     CurrentFileVerifier.verifyFile(Path.of(database.getName()));
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkWritable();
       checkpoint.createCheckpoint(pathResolver.apply(directory).toString());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);

@@ -128,6 +128,7 @@ final class StoreCompactor {
 
   void compactIfDue() {
     try {
+      store.checkWritable();
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
