@@ -18,7 +18,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
@@ -28,13 +27,18 @@ import java.util.function.Supplier;
  * image would not fit.
  */
 public final class ImageImport implements Closeable {
+  /** Computes the receiver's state after its last committed entry. */
+  interface CommittedState {
+    AppliedState computeState() throws IOException;
+  }
+
   private final ImageSource source;
   private final ImageManifest manifest;
   private final DataDirectory staging;
   private final StateStore.Factory stores;
   private final StagedStoreVerifier verifier;
   private final BiConsumer<LogSummary, GroupFormat> onStaged;
-  private final Supplier<AppliedState> currentState;
+  private final CommittedState committedState;
   private final CheckpointCopier checkpoint;
   private final Log log;
   private final long reserveBytes;
@@ -49,7 +53,7 @@ public final class ImageImport implements Closeable {
       StorageOptions options,
       long setAsideBytes,
       long saltSeed,
-      Supplier<AppliedState> currentState,
+      CommittedState committedState,
       BiConsumer<LogSummary, GroupFormat> onStaged)
       throws IOException {
     this.source = source;
@@ -57,7 +61,7 @@ public final class ImageImport implements Closeable {
     this.staging = staging;
     this.stores = stores;
     this.verifier = verifier;
-    this.currentState = currentState;
+    this.committedState = committedState;
     this.onStaged = onStaged;
     Disk disk = staging.disk();
     disk.createDirectory(staging.path());
@@ -118,7 +122,7 @@ public final class ImageImport implements Closeable {
         manifest.historyId(),
         summary,
         applied.maxRecoveryTerm(),
-        applied.conflictsWith(currentState.get()));
+        applied.conflictsWith(committedState.computeState()));
   }
 
   /** Closes the staged files, which a later import resumes from. It does not close the source. */

@@ -200,7 +200,7 @@ public final class Volume implements ImageProvider, Closeable {
     }
   }
 
-  /** Tells imports that no entry up to {@code index} will be set aside. Does not block. */
+  /** Tells imports that the log's entries up to {@code index} are committed. Does not block. */
   public void markCommitted(LogIndex index) {
     commitIndex = index;
   }
@@ -371,7 +371,7 @@ public final class Volume implements ImageProvider, Closeable {
         options,
         estimateSetAsideBytes(source.getManifest()),
         nextSaltSeed.incrementAndGet(),
-        () -> data.store().getAppliedState(),
+        this::computeCommittedState,
         (summary, format) -> {
           stagedFormat = format;
           stagedSummary = summary;
@@ -492,6 +492,24 @@ public final class Volume implements ImageProvider, Closeable {
             .scanEntries(committedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
       }
       return byteCount.sum();
+    }
+  }
+
+  /** Returns the state that the store will have once it has applied the committed entries. */
+  private AppliedState computeCommittedState() throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      AppliedState state = data.store().getAppliedState();
+      while (true) {
+        LogIndex index = state.position().index();
+        List<LogEntry> entries = readEntries(index.next(), commitIndex, options.imageChunkBytes());
+        // The store may have applied the next entry meanwhile, and the log dropped it.
+        AppliedState next =
+            entries.isEmpty() ? data.store().getAppliedState() : state.advance(entries);
+        if (!next.position().index().isAfter(index)) {
+          return state;
+        }
+        state = next;
+      }
     }
   }
 

@@ -63,7 +63,7 @@ public interface ReplicaStorage {
    */
   void verifyFiles(Consumer<Boolean> onFinished);
 
-  /** Tells the next fetch that no entry up to {@code commitIndex} will be set aside. */
+  /** Tells the next fetch that the entries up to {@code commitIndex} are committed and durable. */
   default void markCommitted(LogIndex commitIndex) {}
 
   /**

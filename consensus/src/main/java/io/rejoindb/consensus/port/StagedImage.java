@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.Term;
  *
  * @param maxRecoveryTerm no entry of a later term that the state machine has applied was written by
  *     a recovery
- * @param conflictsWithStore whether the receiver's state machine has applied an entry that the
+ * @param conflictsWithStore whether the receiver's store or log has a committed entry that the
  *     image is known to lack
  */
 public record StagedImage(

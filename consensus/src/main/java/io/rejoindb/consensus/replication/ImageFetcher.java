@@ -114,7 +114,7 @@ public final class ImageFetcher {
     events.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());
-    storage.markCommitted(log.getCommitIndex());
+    storage.markCommitted(log.getCommitIndex().min(log.getDurableIndex()));
     storage.fetchImage(
         peer,
         includeLog,

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,5 +53,28 @@ class DivergedVolumeTest {
 
     script.require("A refuses its volume", script.listProcesses("A").getFirst()::hasRefusedVolume);
     assertThat(script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED)).isEqualTo(installCount);
+  }
+
+  /** A keeps running, and has not applied the committed entries that the snapshot lacks. */
+  @Test
+  void snapshotDoesNotReplaceCommittedEntriesThatAwaitTheStore() {
+    script.createGroup("B");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    ReplicaProcess slowMember = script.listProcesses("A").getFirst();
+    var backups = script.copyVolumes("BC");
+    slowMember.setApplyDelay(3_600 * EventLoop.SECOND);
+    script.requireCompaction();
+    script.partition("A");
+    script.cutPower("BC");
+    script.startOn(backups);
+    script.requireWaitUntilDeclaredLost("A");
+    for (int i = 0; i < 4; i++) {
+      script.requireCompaction();
+    }
+
+    script.heal();
+
+    script.require("A refuses its volume", slowMember::hasRefusedVolume);
+    assertThat(script.countEvents(ReplicaEvent.Kind.SNAPSHOT_INSTALLED)).isZero();
   }
 }
