@@ -3,6 +3,7 @@ package io.rejoindb.acceptance.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.ClockFaults;
@@ -123,13 +124,41 @@ class RestoreCompletenessTest {
 
   @Test
   @EnabledIfEnvironmentVariable(named = "REJOINDB_EARLIER_LAUNCHER", matches = ".+")
-  void deleteOthersChangesNothingBeforeTheFormatWithMoves() throws Exception {
-    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_EARLIER_LAUNCHER"))));
+  void deleteOthersWorksBeforeTheFormatWithMoves() throws Exception {
+    startCluster(2, new Launcher(Path.of(System.getenv("REJOINDB_EARLIER_LAUNCHER"))));
     client.execute(Commands.set(LOW_KEY, "1"));
     createBackup();
     client.execute(Commands.delete(LOW_KEY));
+    client.execute(Commands.set(HIGH_KEY, "1"));
 
-    assertThat(restoreRecords("--overwrite").errorOutput()).contains("finalize-upgrade");
+    assertThat(restoreRecords("--overwrite").output()).contains("1 written, 1 deleted");
+    assertThat(client.execute(Commands.exists(HIGH_KEY))).isFalse();
+  }
+
+  @Test
+  void deleteOthersChangesNothingIfItCannotFindTheOwners() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    createBackup();
+    client.execute(Commands.delete(LOW_KEY));
+    var failingGateway =
+        (ProcessGateway)
+            Proxy.newProxyInstance(
+                ProcessGateway.class.getClassLoader(),
+                new Class<?>[] {ProcessGateway.class},
+                (_, _, _) -> {
+                  throw new IllegalStateException("no status");
+                });
+    var restore =
+        new RecordRestore(
+            client,
+            new AdminClient(cluster.getConfig(), failingGateway),
+            new RecordSelection(List.of(), ""),
+            new RecordWriter.Options(true, 1000, 1, _ -> {}),
+            clusters.createDirectory());
+
+    assertThatThrownBy(() -> restore.restoreRecords(RestorePoint.select(backups, null)))
+        .hasMessageContaining("no status");
     assertThat(client.execute(Commands.exists(LOW_KEY))).isFalse();
   }
 

@@ -1,6 +1,7 @@
 package io.rejoindb.admin.slots;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
@@ -33,11 +34,15 @@ public final class OwnershipSurvey {
   private OwnershipSurvey(List<GroupView> groupViews) {
     for (GroupView view : groupViews) {
       views.put(view.group(), view);
-      if (view.findCurrentOwnership().isPresent()) {
-        checkFormat(view);
-        reports.put(
-            view.group(), requireNonNull(requireNonNull(getLeader(view.group()).status()).slots()));
-      }
+      view.findCurrentOwnership()
+          .ifPresent(ownership -> {
+            // A leader of release 0.1.0 reports no slots, and has its initial ones.
+            reports.put(
+                view.group(),
+                requireNonNullElse(
+                    requireNonNull(getLeader(view.group()).status()).slots(),
+                    new SlotsReport(view.group(), true, ownership, List.of())));
+          });
     }
   }
 
@@ -47,14 +52,24 @@ public final class OwnershipSurvey {
    * @throws AdminException if one has a format without moves
    */
   static OwnershipSurvey surveyGroups(AdminClient client, Collection<GroupId> groups) {
-    return new OwnershipSurvey(client.observeGroups(groups));
+    OwnershipSurvey survey = new OwnershipSurvey(client.observeGroups(groups));
+    survey.getGroups().forEach(survey::checkFormat);
+    return survey;
   }
 
   /** Polls all groups until {@code findObstacle} names nothing to wait for. */
   static OwnershipSurvey waitUntil(
       AdminClient client, Function<OwnershipSurvey, Optional<String>> findObstacle, Poller poller) {
+    return waitUntil(client, groups -> surveyGroups(client, groups), findObstacle, poller);
+  }
+
+  private static OwnershipSurvey waitUntil(
+      AdminClient client,
+      Function<List<GroupId>, OwnershipSurvey> surveyor,
+      Function<OwnershipSurvey, Optional<String>> findObstacle,
+      Poller poller) {
     while (true) {
-      OwnershipSurvey survey = surveyGroups(client, client.getConfig().getLayout().getGroups());
+      OwnershipSurvey survey = surveyor.apply(client.getConfig().getLayout().getGroups());
       Optional<String> obstacle = findObstacle.apply(survey);
       if (obstacle.isEmpty()) {
         return survey;
@@ -68,11 +83,18 @@ public final class OwnershipSurvey {
     return waitUntil(client, OwnershipSurvey::describeMissingLeaders, poller);
   }
 
-  /** Returns the ownership of the groups that own {@code slots}, once each slot has an owner. */
+  /**
+   * Returns the ownership of the groups that own {@code slots}, once each slot has an owner. They
+   * may have any format.
+   */
   public static List<SlotOwnership> waitForOwners(
       AdminClient client, SlotSet slots, Poller poller) {
     OwnershipSurvey survey =
-        waitUntil(client, candidate -> candidate.describeMissingOwners(slots), poller);
+        waitUntil(
+            client,
+            groups -> new OwnershipSurvey(client.observeGroups(groups)),
+            candidate -> candidate.describeMissingOwners(slots),
+            poller);
     return survey.getGroups().stream()
         .map(survey::getOwnership)
         .filter(ownership -> ownership.getOwnedSlots().intersects(slots))
@@ -142,16 +164,16 @@ public final class OwnershipSurvey {
         .sum();
   }
 
-  private void checkFormat(GroupView view) {
+  private void checkFormat(GroupId group) {
     GroupFormat format =
-        getLeader(view.group())
+        getLeader(group)
             .findConfiguration()
             .map(ProcessConfiguration::activeFormat)
             .orElse(GroupFormat.INITIAL);
     if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
       throw new AdminException(
           "group %s does not have format %s; upgrade every process and run finalize-upgrade first"
-              .formatted(view.group(), GroupFormat.SLOT_TAGS));
+              .formatted(group, GroupFormat.SLOT_TAGS));
     }
   }
 }
