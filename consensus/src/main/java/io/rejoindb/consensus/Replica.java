@@ -146,7 +146,8 @@ public final class Replica {
   }
 
   /**
-   * Asks the leader to give the seat of {@code oldName} to {@code newName}. Repeat until it shows.
+   * Asks the leader to give the seat of {@code oldName} to {@code newName}. Repeat until it shows:
+   * a request expires after 5 s.
    */
   public RequestResult replaceMember(MemberName oldName, MemberName newName) {
     return runRequest(data -> data.leadership.replaceMember(oldName, newName));

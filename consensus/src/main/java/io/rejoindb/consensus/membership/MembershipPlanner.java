@@ -26,6 +26,9 @@ import java.util.Map;
 public final class MembershipPlanner {
   private static final int REMOVAL_DELAY_HEARTBEAT_COUNT = 8;
 
+  /** The command repeats its request while it runs, each time after a check that it is safe. */
+  private static final long REPLACEMENT_TIMEOUT = Duration.ofSeconds(5).toNanos();
+
   private final ReplicaState state;
   private final Timers timers;
   private final PeerTable peers;
@@ -37,6 +40,7 @@ public final class MembershipPlanner {
   private final Admission admission;
   private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
   private final Map<MemberName, MemberName> replacements = new HashMap<>();
+  private final Map<MemberName, Long> replacementRequestTimes = new HashMap<>();
 
   /**
    * A membership entry makes every member run a tick and announce, so reconnecting clients go
@@ -67,6 +71,7 @@ public final class MembershipPlanner {
 
   /** Appends the next membership if one is due. The previous one must be settled. */
   public void proposeChange() {
+    removeExpiredReplacements();
     List<Seat> seats = followers.getMembership().seats();
     MembershipChange change = new MembershipChange(followers);
     for (Seat seat : seats) {
@@ -101,6 +106,7 @@ public final class MembershipPlanner {
   }
 
   public RequestResult replaceMember(MemberName oldName, MemberName newName) {
+    removeExpiredReplacements();
     Membership membership = followers.getMembership();
     if (membership.findSeat(oldName) == null) {
       return membership.findSeat(newName) != null
@@ -112,8 +118,14 @@ public final class MembershipPlanner {
       return RequestResult.reject(newName + " is a member of the group already");
     }
     replacements.put(oldName, newName);
+    replacementRequestTimes.put(oldName, timers.now());
     timers.requestTick();
     return RequestResult.accept("replacing " + oldName + " by " + newName);
+  }
+
+  private void removeExpiredReplacements() {
+    replacementRequestTimes.values().removeIf(time -> timers.now() - time >= REPLACEMENT_TIMEOUT);
+    replacements.keySet().retainAll(replacementRequestTimes.keySet());
   }
 
   private boolean isPromotable(Seat seat) {
