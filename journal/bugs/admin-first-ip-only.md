@@ -4,7 +4,9 @@
 
 **Cause.** `HttpURLConnection` connects to one address, so a member whose name had an outdated first record seemed to be down.
 
-**Fix.** `HttpTransport` connects to each address in turn, and TLS still verifies the name. A request is sent only once.
+**Fix.** `HttpTransport` connects to each address in turn, and TLS still verifies the name. A request is executed only once.
+
+A later review found that this stopped at a record that leads to another member, which answers with status 421, so `status` took a healthy member for stopped. That process has executed nothing, and the next address is now tried.
 
 **Cost.** The addresses of a name share the connect timeout.
 

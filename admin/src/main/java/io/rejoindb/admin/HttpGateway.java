@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** The {@link ProcessGateway} of a real cluster. */
 final class HttpGateway implements ProcessGateway {
   private static final Duration ACTION_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MISDIRECTED_REQUEST = 421;
 
   /** A process answered, but not with the expected result. */
   private static final class ResponseException extends IOException {
@@ -105,7 +104,8 @@ final class HttpGateway implements ProcessGateway {
   static StatusFailure.Kind classifyFailure(IOException failure) {
     return switch (failure) {
       case ConnectException _ -> StatusFailure.Kind.NOT_LISTENING;
-      case ResponseException response when response.statusCode == MISDIRECTED_REQUEST ->
+      case ResponseException response
+          when response.statusCode == HttpTransport.MISDIRECTED_REQUEST ->
           StatusFailure.Kind.NOT_LISTENING;
       case UnknownHostException _ -> StatusFailure.Kind.UNRESOLVED;
       case ResponseException _, SSLException _ -> StatusFailure.Kind.REJECTED;

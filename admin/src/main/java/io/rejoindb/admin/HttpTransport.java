@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one blocking HTTP request to one process, over TLS if the configuration says so. */
 public final class HttpTransport {
+  /** The status of another process than the named one, which has executed nothing. */
+  static final int MISDIRECTED_REQUEST = 421;
+
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final HostResolver SHARED_RESOLVER =
       new HostResolver((name, _) -> List.of(InetAddress.getAllByName(name)), Duration.ZERO);
@@ -105,8 +108,12 @@ public final class HttpTransport {
       try {
         connection.setConnectTimeout(Math.toIntExact(Math.max(1, connectTimeout.toMillis())));
         setHeaders(connection, name, request);
-        if (tryConnect(connection, index == ips.size() - 1)) {
-          return exchangeRequest(connection, request);
+        boolean isLastAddress = index == ips.size() - 1;
+        if (tryConnect(connection, isLastAddress)) {
+          Response response = exchangeRequest(connection, request);
+          if (isLastAddress || response.statusCode() != MISDIRECTED_REQUEST) {
+            return response;
+          }
         }
       } finally {
         connection.disconnect();

@@ -19,10 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpTransportTest {
-  @Test
-  void triesEveryIpAddressOfAName(@TempDir Path directory) throws IOException {
+  @ParameterizedTest(name = "another member listens at the first: {0}")
+  @ValueSource(booleans = {false, true})
+  void triesEveryIpAddressOfAName(boolean isRecycled, @TempDir Path directory) throws IOException {
     InetAddress listeningIp = InetAddress.ofLiteral("127.0.0.1");
     List<InetAddress> ips = List.of(InetAddress.ofLiteral("127.0.0.2"), listeningIp);
     HttpServer server = HttpServer.create(new InetSocketAddress(listeningIp, 0), 0);
@@ -35,6 +38,19 @@ class HttpTransportTest {
           exchange.close();
         });
     server.start();
+    HttpServer otherMember = HttpServer.create();
+    if (isRecycled) {
+      otherMember.bind(new InetSocketAddress(ips.getFirst(), server.getAddress().getPort()), 0);
+      otherMember.createContext(
+          "/",
+          exchange -> {
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(421, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+          });
+      otherMember.start();
+    }
     try (var resolver = new HostResolver((_, _) -> ips, Duration.ZERO)) {
       var transport = new HttpTransport(FakeCluster.createHealthy(directory, 1).config, resolver);
       int httpOffset = Ports.getHttpPort(new Address("db.test", 7000)) - 7000;
@@ -45,6 +61,7 @@ class HttpTransportTest {
           .isEqualTo(new HttpTransport.Response(200, "{}"));
     } finally {
       server.stop(0);
+      otherMember.stop(0);
     }
   }
 
