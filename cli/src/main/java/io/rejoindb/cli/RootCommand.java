@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.VolumeLockedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -171,7 +172,7 @@ public final class RootCommand {
       case NoSuchFileException _ -> failure.getMessage() + ": no such file or directory";
       case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
       case FileAlreadyExistsException _ -> failure.getMessage() + ": a file already exists there";
-      case DiskFullException _ -> String.valueOf(failure.getMessage());
+      case DiskFullException _, VolumeLockedException _ -> String.valueOf(failure.getMessage());
       default -> failure.toString();
     };
   }

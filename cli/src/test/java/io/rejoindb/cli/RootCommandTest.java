@@ -10,6 +10,7 @@ import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -84,6 +85,19 @@ class RootCommandTest {
     assertThat(execute("restore", "--backup", backup, "--directory", target)).isEqualTo(1);
     assertThat(errorOutput.toString())
         .isEqualToIgnoringNewLines("rejoindb: " + backup + ": no such file or directory");
+  }
+
+  @Test
+  void namesALockedDirectoryWithoutAnExceptionClass() throws IOException {
+    execute("config", "create", "--directory", directory.toString(), "--name=t", "--groups=1");
+    String config = directory.resolve("cluster.toml").toString();
+
+    try (LocalDisk _ = LocalDisk.lock(directory)) {
+      assertThat(execute("backup", "--config", config, "--directory", directory.toString()))
+          .isEqualTo(1);
+    }
+    assertThat(errorOutput.toString())
+        .startsWith("rejoindb: volume " + directory + " is locked by");
   }
 
   @Test
