@@ -10,4 +10,4 @@
 
 **Cost.** Twice the group size in further requests for each silent group.
 
-**Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone`.
+**Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone`. `findsAGroupWithHighMemberIndexesThroughTheAddressTemplateAlone` is expected to fail.

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberReplacerTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -70,12 +71,24 @@ class MemberReplacerTest {
 
   @Test
   void findsARenamedGroupThroughAProcessWithAnInitialName() throws IOException {
-    assertThat(createRenamedGroup().client.getGroupStatus(GROUP).available()).isTrue();
+    assertThat(createRenamedGroup(3).client.getGroupStatus(GROUP).available()).isTrue();
   }
 
   @Test
   void findsARenamedGroupThroughTheAddressTemplateAlone() throws IOException {
-    FakeCluster cluster = createRenamedGroup();
+    FakeCluster cluster = createRenamedGroup(3);
+
+    cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
+
+    assertThat(cluster.client.getGroupStatus(GROUP).available()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the member indexes below three times the group size are tried",
+      withExceptions = AssertionError.class)
+  void findsAGroupWithHighMemberIndexesThroughTheAddressTemplateAlone() throws IOException {
+    FakeCluster cluster = createRenamedGroup(9);
 
     cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
 
@@ -83,19 +96,19 @@ class MemberReplacerTest {
   }
 
   /** Gives every seat to a name that only the template resolves. The former members still run. */
-  private FakeCluster createRenamedGroup() throws IOException {
+  private FakeCluster createRenamedGroup(int firstIndex) throws IOException {
     FakeCluster cluster =
         FakeCluster.createHealthy(directory, new ClusterLayout("orders", 1, 3, 0));
     FakeProcess leader = cluster.getProcess("orders-0-0");
     for (int index = 0; index < 3; index++) {
-      MemberName newName = new MemberName("orders-0-" + (index + 3));
+      MemberName newName = new MemberName("orders-0-" + (firstIndex + index));
       cluster.startUnlistedProcess(newName);
       leader.membership =
           leader.membership.replaceSeat(
               new MemberName("orders-0-" + index), Seat.createAbsent(newName, MemberKind.DATA));
       cluster.admit(GROUP, newName, Role.VOTER);
     }
-    cluster.setLeader(GROUP, NEW_NAME);
+    cluster.setLeader(GROUP, new MemberName("orders-0-" + (firstIndex + 2)));
     return cluster;
   }
 }
