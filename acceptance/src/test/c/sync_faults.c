@@ -1,7 +1,7 @@
 /*
  * Preloaded into replicas by SyncFaults. In the directory $SYNC_FAULTS_DIRECTORY, the file PID.hang
  * blocks that process's fsync and fdatasync calls, PID.slow adds 500 ms to each, and PID.fail
- * makes them fail with EIO.
+ * makes them fail with EIO. PID.log blocks its writes to log segments.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -9,6 +9,7 @@
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -30,6 +31,21 @@ static int sync_file(long system_call, int descriptor) {
     return -1;
   }
   return syscall(system_call, descriptor);
+}
+
+static bool is_log_segment(int descriptor) {
+  char link_path[64];
+  char path[PATH_MAX] = "";
+  snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
+  return readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, "/log/") &&
+         strstr(path, ".log");
+}
+
+ssize_t pwrite64(int descriptor, const void *data, size_t size, off64_t offset) {
+  while (has_fault("log") && is_log_segment(descriptor)) {
+    usleep(10000);
+  }
+  return syscall(SYS_pwrite64, descriptor, data, size, offset);
 }
 
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }

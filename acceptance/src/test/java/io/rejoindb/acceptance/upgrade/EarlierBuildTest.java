@@ -7,6 +7,7 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.acceptance.fixture.PipelinedWriters;
+import io.rejoindb.acceptance.fixture.SyncFaults;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.LeaderMover;
@@ -23,6 +24,7 @@ import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -36,6 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 class EarlierBuildTest {
   private static final GroupId GROUP = new GroupId(0);
+  private static final Duration FLUSH_DELAY = Duration.ofSeconds(2);
 
   @RegisterExtension final Clusters clusters = new Clusters();
   private final Path earlierLauncher = Path.of(System.getenv(RollingUpgradeTest.LAUNCHER_VARIABLE));
@@ -78,6 +81,40 @@ class EarlierBuildTest {
     cluster.start(name);
     cluster.waitUntilHealthy();
     SampleVolumesTest.assertReplicasAgree(cluster);
+  }
+
+  /** The writes fill the memtable, so a leader that applied them would flush ahead of its log. */
+  @Test
+  void earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog() throws Exception {
+    launcherLink = clusters.createDirectory().resolve("rejoindb");
+    selectLauncher(earlierLauncher);
+    SyncFaults faults = new SyncFaults(clusters.createDirectory(), new Launcher(launcherLink));
+    LocalCluster cluster = startCluster(faults.getLauncher(), 1);
+    cluster.stopAll();
+    selectLauncher(Cli.getLauncher().script());
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    MemberName name = cluster.waitForLeader(GROUP);
+    RejoinClient client = clusters.connect(cluster);
+    String value = "v".repeat(1_000_000);
+    int keyCount = 30;
+
+    for (int index = 0; index < keyCount; index++) {
+      if (index == keyCount / 3) {
+        faults.blockLogWrites(cluster.getProcess(name));
+      }
+      client.execute(Commands.set("key" + index, value));
+    }
+    Thread.sleep(FLUSH_DELAY);
+    cluster.getProcess(name).kill();
+    selectLauncher(earlierLauncher);
+    ServerProcess downgraded = cluster.start(name);
+
+    downgraded.waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+    assertThat(downgraded.readLog()).doesNotContain("VOLUME_CORRUPT");
+    for (int index = 0; index < keyCount; index++) {
+      assertThat(client.execute(Commands.get("key" + index))).isPresent();
+    }
   }
 
   @Test
@@ -147,9 +184,12 @@ class EarlierBuildTest {
   private LocalCluster startCluster(Path launcher, int groupCount) throws Exception {
     launcherLink = clusters.createDirectory().resolve("rejoindb");
     selectLauncher(launcher);
+    return startCluster(new Launcher(launcherLink), groupCount);
+  }
+
+  private LocalCluster startCluster(Launcher launcher, int groupCount) throws Exception {
     ClusterLayout layout = new ClusterLayout("orders", groupCount, 3, 0);
-    return clusters.start(
-        clusters.create(layout, 0, Clusters.STABLE_LEADER, new Launcher(launcherLink)));
+    return clusters.start(clusters.create(layout, 0, Clusters.STABLE_LEADER, launcher));
   }
 
   private void selectLauncher(Path launcher) throws IOException {
