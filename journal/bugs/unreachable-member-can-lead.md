@@ -11,8 +11,12 @@ If it wins an election, it hands over. A process cannot check this alone: it rea
 
 The rule only ranks members. Where no advertised address is open to the peers, a plain refusal would end all handovers.
 
-**Limits.** Only the peer port is checked, since peers may be barred from the client port. A firewall rule that is added after the first success goes unnoticed: repeated checks would time out on a saturated machine, and move leaders.
+That left a firewall on the client port alone, and one that is added later. Repeated handshakes would time out on a saturated machine, and move leaders. A leader therefore has its peers open a plain TCP connection
+to its client port (`ClientPortMonitor`), which the kernel accepts however busy the process is, and only a reported failure counts. Since peers may be barred from all client ports, the leader must also reach that peer's.
 
-**Cost.** One more handshake with each peer at a start. Peer protocol 3 gains a frame, a connection purpose and a field of the report.
+**Limits.** A rule that blocks only the clients' machines is invisible to the members. A member learns of a blocked client port only once it leads, which costs 6 s, or up to 16 s if it led already.
+
+**Cost.** One more handshake with each peer at a start. Peer protocol 3 gains a frame, a connection purpose and a field of the report. The check of the client port adds two frames, and one connection from each follower to the leader every 10 s.
 
 **Test.** `SharedNameTest.aMemberThatNobodyCanDialDoesNotBecomeLeader`. The other test of that class had relied on this bug to make its leader, and now confirms the address first.
+In `ConsensusNetworkTest`: `reportsALeaderWhoseClientPortAloneIsClosedUntilItOpens` and `reportsNothingIfMembersAreBarredFromAllClientPorts`.

@@ -114,6 +114,12 @@ final class CoreDriver implements PeerListener {
   }
 
   @Override
+  public boolean isLeader() {
+    ReplicaStatus status = findStatus();
+    return status != null && status.serving();
+  }
+
+  @Override
   public void onMessage(Peer sender, Envelope envelope) {
     runEvent(core -> core.onMessage(sender, envelope));
   }

@@ -51,6 +51,7 @@ public final class ConsensusNetwork {
   private final Dialer dialer;
   private final OwnAddressMonitor ownAddressMonitor;
   private final AddressConfirmation addressConfirmation;
+  private final ClientPortMonitor clientPortMonitor;
   private final ClusterLayout layout;
   private final Consumer<String> problemLog;
   private final ReusingAllocator allocator = new ReusingAllocator();
@@ -82,6 +83,7 @@ public final class ConsensusNetwork {
             transport, channel -> addChannel(channel, null), this::publishReachability);
     this.addressConfirmation =
         new AddressConfirmation(transport, this::publishReachability, problemLog);
+    this.clientPortMonitor = new ClientPortMonitor(transport, problemLog);
     this.layout = layout;
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
@@ -96,6 +98,7 @@ public final class ConsensusNetwork {
             addressConfirmation.requestRenewal();
           }
           addressConfirmation.repeatRequests(links.values());
+          checkClientPort();
           checkOwnAddress();
         },
         ownAddressMillis,
@@ -218,6 +221,18 @@ public final class ConsensusNetwork {
     }
   }
 
+  private void checkClientPort() {
+    if (isDataMember(transport.getSelf())) {
+      clientPortMonitor.runRound(
+          links.values().stream().filter(link -> isDataMember(link.getRemote())).toList(),
+          endpoints.values().stream().anyMatch(endpoint -> endpoint.getListener().isLeader()));
+    }
+  }
+
+  private boolean isDataMember(ProcessInfo process) {
+    return layout.parseGroup(process.name()).isPresent();
+  }
+
   private void checkOwnAddress() {
     publishReachability();
     if (!isOwnAddressShared() && !endpoints.isEmpty()) {
@@ -233,7 +248,7 @@ public final class ConsensusNetwork {
 
   private void publishReachability() {
     Reachability current =
-        isOwnAddressShared() || ownAddressMonitor.isLost()
+        isOwnAddressShared() || ownAddressMonitor.isLost() || clientPortMonitor.isBlocked()
             ? Reachability.UNREACHABLE
             : addressConfirmation.getReachability();
     if (current != reachability) {
@@ -338,6 +353,8 @@ public final class ConsensusNetwork {
       case Frame.Ping _ -> link.sendFrame(channel, new Frame.Pong());
       case Frame.Pong _ -> {}
       case Frame.AddressCheckRequest _ -> addressConfirmation.checkPeerAddress(link.getRemote());
+      case Frame.ClientPortRequest _ -> clientPortMonitor.checkPeerPort(link);
+      case Frame.ClientPortResult result -> clientPortMonitor.onPeerResult(link, result.isOpen());
       case Frame.AddressList list -> {
         list.addresses().forEach(addressSources::learnAddress);
         refreshAddresses();

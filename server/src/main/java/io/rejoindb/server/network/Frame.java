@@ -25,6 +25,12 @@ sealed interface Frame {
   /** Asks for a connection to the sender's advertised address, to check that address. */
   record AddressCheckRequest() implements Frame {}
 
+  /** Asks the receiver to connect to the sender's client port. */
+  record ClientPortRequest() implements Frame {}
+
+  /** Answers a {@link ClientPortRequest}. */
+  record ClientPortResult(boolean isOpen) implements Frame {}
+
   /** A message from one of the sender's cores to one of the receiver's. */
   record CoreMessage(int senderNumber, int recipientNumber, Envelope envelope) implements Frame {}
 }

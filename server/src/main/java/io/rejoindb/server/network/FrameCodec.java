@@ -23,6 +23,8 @@ final class FrameCodec {
   private static final byte PING = 3;
   private static final byte PONG = 4;
   private static final byte ADDRESS_CHECK_REQUEST = 5;
+  private static final byte CLIENT_PORT_REQUEST = 6;
+  private static final byte CLIENT_PORT_RESULT = 7;
 
   private FrameCodec() {}
 
@@ -32,7 +34,8 @@ final class FrameCodec {
       case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
       case Frame.CoreList _, Frame.AddressList _ -> PeerProtocol.V1;
       case Frame.Ping _, Frame.Pong _ -> PeerProtocol.V2;
-      case Frame.AddressCheckRequest _ -> PeerProtocol.V3;
+      case Frame.AddressCheckRequest _, Frame.ClientPortRequest _, Frame.ClientPortResult _ ->
+          PeerProtocol.V3;
     };
   }
 
@@ -56,6 +59,9 @@ final class FrameCodec {
       case Frame.Ping _ -> allocateFrame(allocator, PING, 0);
       case Frame.Pong _ -> allocateFrame(allocator, PONG, 0);
       case Frame.AddressCheckRequest _ -> allocateFrame(allocator, ADDRESS_CHECK_REQUEST, 0);
+      case Frame.ClientPortRequest _ -> allocateFrame(allocator, CLIENT_PORT_REQUEST, 0);
+      case Frame.ClientPortResult result ->
+          allocateFrame(allocator, CLIENT_PORT_RESULT, 1).writeBoolean(result.isOpen());
       case Frame.CoreList list -> {
         ByteBuf output = allocateFrame(allocator, CORE_LIST, 0).writeLong(list.version());
         for (HostedCore core : list.cores()) {
@@ -91,6 +97,8 @@ final class FrameCodec {
       case PING -> new Frame.Ping();
       case PONG -> new Frame.Pong();
       case ADDRESS_CHECK_REQUEST -> new Frame.AddressCheckRequest();
+      case CLIENT_PORT_REQUEST -> new Frame.ClientPortRequest();
+      case CLIENT_PORT_RESULT -> new Frame.ClientPortResult(input.readBoolean());
       default -> throw new IllegalArgumentException("unknown frame type " + type);
     };
   }

@@ -15,5 +15,10 @@ public interface PeerListener {
 
   default void setReachability(Reachability reachability) {}
 
+  /** Returns whether clients are redirected to this core. */
+  default boolean isLeader() {
+    return false;
+  }
+
   void onMessage(Peer sender, Envelope envelope);
 }

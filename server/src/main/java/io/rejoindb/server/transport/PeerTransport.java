@@ -3,6 +3,7 @@ package io.rejoindb.server.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -165,6 +166,39 @@ public final class PeerTransport implements PeerConnector {
     return resolver
         .resolveHostWithoutFallback(host)
         .handleAsync((_, failure) -> failure == null, eventLoop);
+  }
+
+  /**
+   * Opens and closes a TCP connection to the client port of {@code address}, at any of its IP
+   * addresses. The future completes on the event loop, and never fails.
+   */
+  public CompletableFuture<Boolean> acceptsClients(Address address) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    resolver
+        .resolveHost(address.host())
+        .exceptionally(_ -> List.of())
+        .thenAcceptAsync(hosts -> probePort(hosts, address.port(), result), eventLoop);
+    return result;
+  }
+
+  private void probePort(List<InetAddress> hosts, int port, CompletableFuture<Boolean> result) {
+    if (hosts.isEmpty()) {
+      result.complete(false);
+      return;
+    }
+    var connection =
+        Channels.createClientBootstrap(eventLoop)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(new InetSocketAddress(hosts.getFirst(), port));
+    connection.addListener(attempt -> {
+      if (attempt.isSuccess()) {
+        connection.channel().close();
+        result.complete(true);
+      } else {
+        probePort(hosts.subList(1, hosts.size()), port, result);
+      }
+    });
   }
 
   /**

@@ -27,7 +27,9 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.server.transport.TestAddresses;
 import io.rejoindb.server.transport.TestProcess;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -392,6 +394,38 @@ class ConsensusNetworkTest {
     waitUntilReachable(observer);
   }
 
+  @Test
+  void reportsALeaderWhoseClientPortAloneIsClosedUntilItOpens() throws Exception {
+    TestCore leader = new Host("t-0-0").attachCore(0);
+    TestCore follower = new Host("t-0-1").attachCore(0);
+    connectAndCheckCores(leader, follower);
+
+    try (ServerSocket _ = openClientPort(follower)) {
+      leader.isLeader = true;
+      assertThat(leader.takeEvent()).isEqualTo(new AddressLost());
+
+      leader.isLeader = false;
+      try (ServerSocket _ = openClientPort(leader)) {
+        waitUntilReachable(leader);
+      }
+    }
+  }
+
+  @Test
+  void reportsNothingIfMembersAreBarredFromAllClientPorts() throws Exception {
+    TestCore leader = new Host("t-0-0").attachCore(0);
+    connectAndCheckCores(leader, new Host("t-0-1").attachCore(0));
+
+    leader.isLeader = true;
+
+    assertThat(leader.events.poll(5 * OwnAddressMonitor.CHECK_INTERVAL_MILLIS, MILLISECONDS))
+        .isNull();
+  }
+
+  private static ServerSocket openClientPort(TestCore core) throws IOException {
+    return new ServerSocket(core.host.getAddress().port(), 100, InetAddress.ofLiteral(LOOPBACK));
+  }
+
   private static void waitUntilReachable(TestCore core) {
     await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.REACHABLE);
   }
@@ -515,6 +549,7 @@ class ConsensusNetworkTest {
     final Peer peer;
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     CoreEndpoint endpoint;
+    volatile boolean isLeader;
     volatile Reachability reachability = Reachability.UNCONFIRMED;
 
     TestCore(Host host) {
@@ -556,6 +591,11 @@ class ConsensusNetworkTest {
       if (reachability == Reachability.UNREACHABLE) {
         events.add(new AddressLost());
       }
+    }
+
+    @Override
+    public boolean isLeader() {
+      return isLeader;
     }
 
     @Override

@@ -37,6 +37,8 @@ class FrameCodecTest {
         new Frame.AddressList(List.of(new MemberAddress(name, new Address("::1", 65_000)))),
         new Frame.Ping(),
         new Frame.Pong(),
+        new Frame.ClientPortRequest(),
+        new Frame.ClientPortResult(true),
         new Frame.CoreMessage(1, 2, envelope));
   }
 
