@@ -43,7 +43,8 @@ final class ForceRecoverCommand implements Callable<Integer> {
   @Option(
       names = "--lost-member",
       paramLabel = "NAME",
-      description = "Do not wait for this member, whose volume is gone for good. Repeatable.")
+      description =
+          "Do not wait for this member, whose volume is gone for good, or which is in another group and has no volume of this one. Repeatable.")
   List<MemberName> lostMembers = new ArrayList<>();
 
   @Option(

@@ -7,15 +7,14 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.VolumeOffer;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * Tracks the members of other groups to which a volume of the recovered group may be attached. One
- * that was seen in that state is still awaited while it restarts.
+ * Finds the members of other groups to which a volume of the recovered group may be attached: those
+ * that do not show another volume.
  */
 final class DonorWait {
   private static final Set<ProcessStatus.State> STARTING_STATES =
@@ -26,35 +25,32 @@ final class DonorWait {
 
   private final GroupId group;
   private final Set<MemberName> lostMembers;
-  private final Set<MemberName> possibleDonors = new HashSet<>();
 
   DonorWait(GroupId group, Set<MemberName> lostMembers) {
     this.group = group;
     this.lostMembers = lostMembers;
   }
 
-  /** Records one round of answers, and returns the wait that results from it. */
+  /** Returns the wait that results from one round of answers. */
   Optional<String> findAwaitedDonors(List<GroupView> otherGroups) {
     List<MemberName> awaited =
         otherGroups.stream()
             .flatMap(view ->
-                view.streamPossibleLogHolders()
-                    .filter(observation -> recordObservation(view, observation)))
+                view.streamPossibleLogHolders().filter(observation -> isAwaited(view, observation)))
             .map(Observation::name)
             .filter(name -> !lostMembers.contains(name))
             .toList();
     return awaited.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "%s to show the attached volume, which may be one of group %s; pass --lost-member for a member that has none"
+            "%s to show the attached volume, which may be one of group %s; start it, or pass --group %2$s and --lost-member if it has no such volume"
                 .formatted(StatusText.formatNames(awaited), group));
   }
 
-  /** Returns whether the member of {@code observation} is awaited. */
-  private boolean recordObservation(GroupView view, Observation observation) {
+  private boolean isAwaited(GroupView view, Observation observation) {
     ProcessStatus status = observation.status();
     if (status == null || status.state() == ProcessStatus.State.STOPPING) {
-      return possibleDonors.contains(observation.name());
+      return true;
     }
     List<VolumeOffer> offers =
         status.cores().stream()
@@ -64,11 +60,6 @@ final class DonorWait {
             .toList();
     boolean isStarting =
         STARTING_STATES.contains(status.state()) && !view.showsOwnVolume(observation);
-    if (isStarting || !offers.isEmpty()) {
-      possibleDonors.add(observation.name());
-    } else {
-      possibleDonors.remove(observation.name());
-    }
     return isStarting || offers.stream().anyMatch(offer -> !offer.verified());
   }
 }

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code force-recover} waits for, and when {@code status} advises it. */
 class ForcedRecoveryTest {
@@ -142,13 +141,11 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing shows which volume a stopped member of another group has",
-      withExceptions = AssertionError.class)
   void waitsForADonorThatIsStoppedFromTheStart() throws IOException {
     restartGroupBesideAnother().running = false;
 
     assertNotForced("orders-1-1 to show the attached volume");
+    assertThat(recoverGroup("orders-1-1")).contains("serves a new history");
   }
 
   @Test
