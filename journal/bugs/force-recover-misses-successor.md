@@ -13,7 +13,7 @@ The command waits for each member of another group that has not shown its volume
 The first fix did not await a member that was stopped from the start, to spare the operator from naming every dead member. But the scheduler may have attached the best volume to it, and no answer rules that out.
 Exempting groups of which no member answers was rejected too: after a power cut, those have only not started yet.
 
-**What remains.** In a single group with a template, [nothing knows a stopped successor](retired-names-recover-old-membership.md).
+**What remains.** Nothing knows a stopped successor in a single group whose address files have [lost its name](retired-names-recover-old-membership.md).
 
 **Cost.** The operator starts every stopped member of the cluster, or names it with `--lost-member`. Each round of the command asks every process of the cluster for its status. For a group without a leader, `status` sends up to 15 more requests.
 

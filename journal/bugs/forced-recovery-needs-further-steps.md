@@ -14,5 +14,6 @@
   The member's own volume is unseen as well, and for any other foreign volume the group waits too.
 - *Epoch.* The state equals a rollback of all volumes to an earlier forced history, which the watermark exists to catch. Only waiting for the other groups before Prepare would avoid it.
   That was rejected: a group could then not be forced beside one that is lost for good.
+  The command now [waits for the members of other groups](force-recover-misses-successor.md), so this takes a group that is named as lost and returns, or one that the source cannot reach.
 
 **Tests.** `ForcedRecoveryTest` in the simulator and in `admin`. Both tests of `RepeatedForcedRecoveryTest` are expected to fail.

@@ -9,6 +9,8 @@
 **Fix.** It waits only if the offered log is later than the coordinator's, is not known yet, or the seat needs the donor.
 
 **What remains.** In those cases the wait has no timeout, and `status` names the process to stop. A hung verification cannot be told from that of a large store, and going on would give up the only copy of the last entries.
+A timeout without progress, which would tell them apart, was considered and rejected. In one run the donor's last entries were never committed. In another they were acknowledged by its owner and by B, and B was then rolled back.
+Every process has the same bytes in both. The second is within the fault bound, since a misplaced volume is not damaged, so any timeout would turn this outage into a loss.
 
 **Cost.** None.
 

@@ -15,11 +15,15 @@ A template lists no names, and every file may be outdated. So such a recovery al
 They used to be asked for 5 s at most. Sending the successors' names with the answer was rejected: a neighbor that knows a name also has the later watermark, apart from the 5 s between two saves.
 `force-recover` overrides a watermark, so it [does ask for the names](force-recover-misses-successor.md).
 
-**What remains.** The recovery goes on if no intact witness takes part, no address file in it lists the successor, and no other group has a watermark beyond the replacement: there is none, or the power failed within 6 s of it.
+A single group has no neighbor, so there `replace-member` now waits until every other running member reports the new name from its address file. That rules out a template alone and a forgotten file.
+Exempting groups with a witness was rejected, since the witness's disk is not trusted. So was resolving the template's names: a stopped pod has no DNS record, and a wildcard has one for every name.
+
+**What remains.** In a single group, the files must be rolled back or edited after the replacement, or an earlier release must have made it. The recovery goes on if no intact witness takes part, no address file in it lists the successor, and no other group has a watermark beyond the replacement: there is none, or the power failed within 6 s of it.
 That cannot be closed. In a second run there was no replacement, the power failed when the copy was taken, and one volume is lost. It must recover, and every running process has the same bytes and settings in both.
 If every retired name runs on a volume that matches, the run is one of [copies of a whole group](copies-of-a-group-serve.md).
 
 **Cost.** A recovery with a damaged member waits for a listed name that is no member, until it runs or is removed from the file. It also waits while all other groups are down or cut off. `status` says so.
+A single group that has only a template needs an address file before a member gets a new name.
 
 **Tests.** The scenarios `START_RETIRED_MEMBERS`, `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` and `RECOVER_BEFORE_OTHER_GROUPS`, the mutants `RECOVERY_IGNORES_ADDED_MEMBERS` and `RECOVERY_PRECEDES_OTHER_GROUPS`,
-and `NeighborDiscoveryTest`. `RetiredMembersTest` is expected to fail, and shows a single group with a template or with outdated files.
+`NeighborDiscoveryTest` and `MemberReplacerTest`. `RetiredMembersTest` is expected to fail, and shows a single group whose files no longer list a successor, or never did.

@@ -7,8 +7,10 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
@@ -75,6 +77,30 @@ public final class MemberReplacer {
             && view.getObservation(oldName).address() != null;
   }
 
+  /**
+   * Returns the remaining members that, on a rolled-back volume, would let {@code oldName} complete
+   * a recovery. Other groups prevent that with their watermarks, and earlier builds report no list.
+   */
+  private static List<MemberName> listMembersWithoutSuccessor(
+      GroupView view, MemberName oldName, MemberName newName) {
+    if (view.layout().getGroups().size() > 1
+        || view.layout().getMembers(view.group()).contains(newName)) {
+      return List.of();
+    }
+    return view
+        .findDataObservations(observation ->
+            !observation.name().equals(oldName)
+                && observation
+                    .findConfiguration()
+                    .filter(process -> process.supportedFormat().isAtLeast(GroupFormat.ENTRY_MARKS))
+                    .flatMap(_ -> observation.findCore(view.group()))
+                    .filter(core -> !core.report().addedMembers().contains(newName))
+                    .isPresent())
+        .stream()
+        .map(Observation::name)
+        .toList();
+  }
+
   /** Takes the next step if it is safe, and returns what remains to be waited for. */
   private String requestReplacement(
       GroupView view, MemberName oldName, MemberName newName, Poller poller) {
@@ -85,6 +111,11 @@ public final class MemberReplacer {
             .isPresent();
     if (!newProcessRuns) {
       return newName + " to run on an empty volume; give it an address and start it";
+    }
+    List<MemberName> unawareMembers = listMembersWithoutSuccessor(view, oldName, newName);
+    if (!unawareMembers.isEmpty()) {
+      return "the address files of %s to list %s; in a cluster of one group, only those show a recovery that %s is retired"
+          .formatted(StatusText.formatNames(unawareMembers), newName, oldName);
     }
     StopSafety safety = StopSafety.evaluateGroups(List.of(view), Set.of(oldName));
     if (!safety.safe()) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -15,6 +17,7 @@ import io.rejoindb.consensus.model.Seat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -33,6 +36,31 @@ class MemberReplacerTest {
 
     new MemberReplacer(cluster.client)
         .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
+
+    assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(NEW_NAME)).isTrue();
+  }
+
+  @Test
+  void waitsUntilTheMembersOfASingleGroupListTheNewName() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.startUnlistedProcess(NEW_NAME);
+    for (FakeProcess process : cluster.getProcesses(GROUP)) {
+      process.configuration =
+          new ProcessConfiguration(
+              GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, null, null);
+      process.addedMembers = process.name.equals(OLD_NAME) ? List.of() : List.of(NEW_NAME);
+    }
+    FakeProcess outdated = cluster.getProcess("orders-0-3");
+    outdated.addedMembers = List.of();
+    MemberReplacer replacer = new MemberReplacer(cluster.client);
+
+    assertThatThrownBy(() ->
+            replacer.replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ZERO)))
+        .hasMessageContaining("the address files of orders-0-3 to list orders-0-5");
+    assertThat(cluster.sentActions).isEmpty();
+
+    outdated.addedMembers = List.of(NEW_NAME);
+    replacer.replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
 
     assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(NEW_NAME)).isTrue();
   }
