@@ -66,16 +66,17 @@ class AbandonedForceRecoverTest {
     List<MemberName> running =
         processes.stream().filter(name -> !name.equals(members.getLast())).toList();
     cluster.start(running);
-    try (Cli _ =
-        Cli.start(
+    Stream<String> lostMemberOptions =
+        crashed.stream()
+            .filter(name -> !running.contains(name) && !layout.isWitness(name))
+            .map(name -> "--lost-member=" + name);
+    Stream<String> command =
+        Stream.of(
             "force-recover",
-            "--config",
-            cluster.getConfig().getFile(),
-            "--group",
-            GROUP,
-            "--lost-member",
-            members.getLast(),
-            "--accept-data-loss")) {
+            "--config=" + cluster.getConfig().getFile(),
+            "--group=" + GROUP,
+            "--accept-data-loss");
+    try (Cli _ = Cli.start(Stream.concat(command, lostMemberOptions).toArray())) {
       cluster.getProcess(source).waitForEvent("FORCED_RECOVERY", LocalCluster.TIMEOUT);
       Thread.sleep(WATERMARK_DELAY);
       cluster.kill(running);
