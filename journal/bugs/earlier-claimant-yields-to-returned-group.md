@@ -1,6 +1,6 @@
 # A claim by an earlier release was given up to the returned group
 
-**Found by** a review of the fix for [second-forced-recovery-takes-moved-slots](second-forced-recovery-takes-moved-slots.md), and reproduced in process.
+**Found by** a review of the fix for [second-forced-recovery-takes-moved-slots](second-forced-recovery-takes-moved-slots.md), and reproduced in process and with real processes of both releases.
 
 **How it showed.** A group that had been recovered or restored was lost. Release 0.1.0 gave its slots to another group with `claim-slots --lost-group`, and clients wrote there.
 The lost group returned, and the upgraded claimant was force-recovered with all its entries. It redirected clients to the returned group, which had the rows from before the claim. A confirmation with `--lost-group` on that release did the same.
