@@ -44,10 +44,19 @@ class MoveStarvationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A freeze needs a batch that the target takes within 0.4 s",
-      withExceptions = AssertionError.class)
   void moveFinishesIfEachBatchTakesHalfASecond() {
+    assertMoveFinishes(Duration.ofMillis(500));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A freeze needs a batch that the target takes within 2 s",
+      withExceptions = AssertionError.class)
+  void moveFinishesIfEachBatchTakesThreeSeconds() {
+    assertMoveFinishes(Duration.ofSeconds(3));
+  }
+
+  private void assertMoveFinishes(Duration batchDuration) {
     source.call("SET {t} v");
     cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
 
@@ -55,7 +64,7 @@ class MoveStarvationTest {
       List<SteppedCluster.Message> delayed = List.copyOf(cluster.messages);
       cluster.isHeld =
           message -> message.request() instanceof MoveRequest.Copy && !delayed.contains(message);
-      cluster.runFor(Duration.ofMillis(500));
+      cluster.runFor(batchDuration);
     }
 
     assertThat(isMoved()).isTrue();

@@ -24,7 +24,10 @@ final class Exporter implements CopyStream.Listener {
   /** The slots freeze once the target lags by less than a limit, which rises while it does not. */
   private static final long INITIAL_LAG_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private static final long MAX_LAG_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long MAX_LAG_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A lag of several such intervals raises the limit as much as that many batches do. */
+  private static final long RAISE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A freeze ends after this multiple of the lag limit. */
   private static final int FREEZE_TIMEOUT_FACTOR = 4;
@@ -162,7 +165,7 @@ final class Exporter implements CopyStream.Listener {
           move,
           new SlotExpiryScan(context.writer.getKeyspace(), move.slots()));
     } else {
-      raiseLagLimit(1.05);
+      raiseLagLimit(Math.clamp(1 + 0.05 * (double) lagNanos / RAISE_INTERVAL_NANOS, 1.05, 2));
     }
   }
 
