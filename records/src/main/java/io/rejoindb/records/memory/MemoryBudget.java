@@ -59,7 +59,12 @@ public final class MemoryBudget {
 
   /** Returns whether idle accounts should give up their memory, because others are short of it. */
   public synchronized boolean isScarce() {
-    return grantedBytes > limitBytes / 2 || overdrafts.keySet().stream().anyMatch(this::hasWaiters);
+    return grantedBytes > limitBytes / 2 || hasWaiters();
+  }
+
+  /** Returns whether any account waits for memory. */
+  public synchronized boolean hasWaiters() {
+    return overdrafts.keySet().stream().anyMatch(this::hasWaiters);
   }
 
   synchronized boolean isBlockingOthers(MemoryAccount account) {

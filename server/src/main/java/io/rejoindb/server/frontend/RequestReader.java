@@ -1,5 +1,6 @@
 package io.rejoindb.server.frontend;
 
+import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -52,9 +53,9 @@ final class RequestReader {
     reservation = client.memory.requests().createReservation();
   }
 
-  /** Returns whether received bytes wait to become an exchange. */
+  /** Returns whether received bytes, or the refusal of a request, wait to become an exchange. */
   boolean hasInput() {
-    return !input.isEmpty() || decodedArguments != null;
+    return !input.isEmpty() || decodedArguments != null || isWaitOver;
   }
 
   /** Returns whether every received byte belongs to an exchange. */
@@ -78,6 +79,18 @@ final class RequestReader {
    */
   void endWaitForMemory() {
     isWaitOver = !client.transaction.tryRefuse(OVERLOAD_ERROR);
+  }
+
+  /** Returns whether an incomplete request holds memory of the pool, and waits for the client. */
+  boolean isWaitingForLargeRequest() {
+    return !hasInput()
+        && decoder.hasPartialRequest()
+        && reservation.getBytes() > MemoryUse.REQUESTS.getAllowanceBytes();
+  }
+
+  /** Makes the next {@link #readExchange} refuse the incomplete request. */
+  void refusePartialRequest() {
+    isWaitOver = true;
   }
 
   /**
@@ -122,6 +135,7 @@ final class RequestReader {
   void discardInput() {
     input.discardAll();
     decodedArguments = null;
+    isWaitOver = false;
     var _ = decoder.tryDiscardRequest();
     reservation.release();
   }

@@ -27,16 +27,26 @@ final class StallMonitor {
   }
 
   /**
-   * Ends an overdue wait for memory, and returns whether the connection must be closed.
+   * Ends an overdue wait for memory, refuses a paused request whose memory others need, and returns
+   * whether the connection must be closed.
    *
    * @param stallNanos the time since the connection last sent or received
    */
   boolean checkConnection(long stallNanos) {
-    long timeoutCount = stallNanos / client.context.options().stallTimeout().toNanos();
+    long timeoutNanos = client.context.options().stallTimeout().toNanos();
+    long timeoutCount = stallNanos / timeoutNanos;
     if (reader.isWaitingForMemory()) {
       if (timeoutCount > 0) {
         reader.endWaitForMemory();
       }
+      return false;
+    }
+    if (stallNanos >= timeoutNanos / CHECKS_PER_TIMEOUT
+        && !client.isQuitting
+        && writer.isIdle()
+        && reader.isWaitingForLargeRequest()
+        && client.context.memoryBudget().hasWaiters()) {
+      reader.refusePartialRequest();
       return false;
     }
     boolean isWaitingForClient = !output.isEmpty() || writer.getQueuedCount() == 0;

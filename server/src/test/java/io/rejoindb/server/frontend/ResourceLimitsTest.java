@@ -19,6 +19,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResourceLimitsTest extends FrontendTestBase {
@@ -95,19 +97,48 @@ class ResourceLimitsTest extends FrontendTestBase {
     assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPausedRequestForWhoseMemoryAnotherWaits(boolean isInTransaction) throws IOException {
+    Duration stallTimeout = Duration.ofSeconds(20);
+    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
+    server.replica.startServing();
+    RespSocket paused = server.connect();
+    if (isInTransaction) {
+      paused.callAll("MULTI", "SET {b}earlier 1");
+    }
+    paused.sendRaw(INCOMPLETE_SET);
+    await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);
+
+    assertThat(client.call("SET c " + "x".repeat(4 << 20))).isEqualTo("OK");
+
+    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+    assertThat(paused.receive()).startsWith("-NOTAPPLIED overload:");
+    paused.sendRaw("x".repeat(4_000_000 - "stalled".length()) + "\r\n");
+    if (isInTransaction) {
+      assertThat(paused.call("EXEC")).startsWith("-EXECABORT");
+    }
+    assertThat(paused.call("EXISTS b {b}earlier")).isEqualTo("0");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A partial request keeps its memory until the stall timeout",
+      value = "A request that keeps arriving holds its memory until the stall timeout",
       withExceptions = AssertionError.class)
-  void servesALargeRequestWhileAPartialRequestExceedsTheBudget() throws IOException {
+  void servesALargeRequestWhileASlowRequestExceedsTheBudget() throws Exception {
     startLeaderWithBudget(1 << 20);
-    server.connect().sendRaw(INCOMPLETE_SET);
+    RespSocket slow = server.connect();
+    slow.sendRaw(INCOMPLETE_SET);
     await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);
     FutureTask<String> reply = new FutureTask<>(() -> client.call("SET c " + "x".repeat(4 << 20)));
 
     Thread.startVirtualThread(reply);
+    for (int byteCount = 0; byteCount < 20; byteCount++) {
+      slow.sendRaw("x");
+      Thread.sleep(100);
+    }
 
-    assertThat(reply).succeedsWithin(Duration.ofSeconds(2)).isEqualTo("OK");
+    assertThat(reply).succeedsWithin(Duration.ZERO).isEqualTo("OK");
   }
 
   @Test
