@@ -1,11 +1,13 @@
-# On a saturated machine, restarts fail requests
+# Restarts fail requests on a saturated machine
 
-**Found by** the project's own benchmarks.
+**Found by** the project's own [measurements](../saturated-machine.md). **Open.**
 
-**How it showed.** `demo --groups 60` on 32 vCPUs failed 2,376,000 requests ([measurements](../../docs/performance.md#many-groups-on-one-machine)).
+**How it shows.** `demo --groups 60` fails most of its requests on 32 cores. At a load average of 250 there, the two cases of `RollingUpgradeTest` failed 1,955 and 169 requests, and gave no wrong answer.
 
-**Cause.** The processes need more CPU time than the machine has.
+**Cause.** Sixty groups need more cores than the machine has. Below that, a new leader is slow until the JIT has compiled it. The Java client allows 3 s for that, and then takes a growing backlog for an overload.
+A model shows those refusals. Their share of the real failures was not measured.
 
-**Open.** Run fewer groups on each machine.
+**Attempt.** With 10 s instead of 3 s, the model refuses no call during a warm-up of 8 s. But a real overload then goes unnoticed for 10 s after each leader change, which is the default timeout of a call, and
+`admitsCallsWhileANewLeaderWarmsUp` fails. The client cannot tell whether a slow leader will become faster. The change was removed.
 
-**Test.** None. The result depends on the machine and its other load, so no test fails deterministically.
+**Test.** `LoadShedderTest.admitsCallsWhileANewLeaderWarmsUpForEightSeconds`, expected to fail.

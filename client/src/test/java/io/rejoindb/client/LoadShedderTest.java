@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a shedder with a model of two connections. Rates are calls per millisecond. */
 class LoadShedderTest {
@@ -169,6 +170,21 @@ class LoadShedderTest {
 
     overloadReads(700);
     assertThat(reads.refusedCount).isPositive();
+  }
+
+  /** On a saturated machine, the JIT takes that long. No call would wait for over 2 s. */
+  @Test
+  @ExpectedToFail(
+      value = "A warm-up of over 3 s looks like a lasting overload",
+      withExceptions = AssertionError.class)
+  void admitsCallsWhileANewLeaderWarmsUpForEightSeconds() {
+    shedder.onLeaderChanged(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+    reads.answerRate = 8;
+    runLoad(8_000, () -> reads.submitCalls(TOP_RATE / 2));
+    reads.answerRate = TOP_RATE;
+    runLoad(4_000, () -> reads.submitCalls(TOP_RATE / 2));
+
+    assertThat(reads.refusedCount).isZero();
   }
 
   @Test
