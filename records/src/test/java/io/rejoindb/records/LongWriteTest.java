@@ -299,9 +299,6 @@ class LongWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One entry fills the window of unapplied changes",
-      withExceptions = AssertionError.class)
   void smallWriteDoesNotWaitForTheApplyOfALargeMset() {
     replica.start(createLargeMset("a"));
     List<Runnable> results = replica.runWorkersAndWithholdResults();
@@ -309,6 +306,35 @@ class LongWriteTest {
     replica.deliverResults(results);
 
     assertThat(replica.start("INCR b").getReplies()).containsExactly("1");
+  }
+
+  @Test
+  void largeMergeWaitsForTheApplyOfAnotherWhileSmallWritesPass() {
+    List<SteppedConnection> connections =
+        List.of(replica.start(createLargeMset("a")), replica.start(createLargeMset("b")));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.isApplyHeld = true;
+    replica.deliverResults(results);
+
+    assertThat(replica.start("INCR c").getReplies()).containsExactly("1");
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+    assertThat(connections).flatMap(SteppedConnection::getReplies).containsExactly("OK");
+
+    replica.releaseAll();
+    assertThat(connections).flatMap(SteppedConnection::getReplies).containsExactly("OK", "OK");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read waits until every committed entry is applied",
+      withExceptions = AssertionError.class)
+  void smallReadDoesNotWaitForTheApplyOfALargeMset() {
+    replica.start(createLargeMset("a"));
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.isApplyHeld = true;
+    replica.deliverResults(results);
+
+    assertThat(replica.start("GET b").getReplies()).containsExactly("nil");
   }
 
   private static String createLargeMset(String tag) {
@@ -342,6 +368,30 @@ class LongWriteTest {
     replica.deliverResults(results);
 
     assertThat(third.getReplies()).singleElement().asString().endsWith(" 1]]");
+  }
+
+  @Test
+  void thirdRequestOfUnlimitedWorkWaitsWithoutItsStagedValue() {
+    String value = "v".repeat(2 * ChunkedValue.CHUNK_BYTES);
+    replica.start(UNLIMITED_TXN);
+    replica.start(UNLIMITED_TXN);
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    List<String> commands = new ArrayList<>(Collections.nCopies(70, LONG_STEP));
+    commands.add("SET {t}a " + value);
+    SteppedConnection third = replica.connect().sendTransaction(commands);
+    replica.releaseAll();
+
+    assertThat(third.getReplies()).isEmpty();
+    assertThat(replica.call("SET b " + value)).isEqualTo("OK");
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+    replica.deliverResults(results);
+
+    assertThat(third.getReplies()).singleElement().asString().endsWith(" OK]");
+    assertThat(replica.call("GET {t}a")).isEqualTo(value);
+    assertThat(replica.countRows(RowFamily.CHUNK)).isEqualTo(4);
+    assertThat(replica.log)
+        .map(entry -> entry.payload().length)
+        .allMatch(length -> length < value.length());
   }
 
   @Test

@@ -47,16 +47,23 @@ final class LongWriteRunner {
   private final KeyspaceForks forks;
   private final ValueStager stager;
   private final WriteScheduler scheduler;
+  private final ProposalWindow window;
   private final Map<WriteQueue, LongWrite> admittedWrites = new LinkedHashMap<>();
   private final SequencedSet<WriteQueue> queuesAwaitingAdmission = new LinkedHashSet<>();
   private final Set<WriteQueue> queuesAwaitingLock = new LinkedHashSet<>();
   private final Set<WriteQueue> queuesAwaitingPermit = new LinkedHashSet<>();
+  private final Set<WriteQueue> queuesAwaitingMerge = new LinkedHashSet<>();
 
   /** Keeps one fork from requests that may compute for minutes. */
   private final Semaphore unlimitedWorkPermits = new Semaphore(MAX_ADMITTED_COUNT - 1);
 
   LongWriteRunner(
-      SessionContext context, KeyspaceForks forks, ValueStager stager, WriteScheduler scheduler) {
+      SessionContext context,
+      KeyspaceForks forks,
+      ValueStager stager,
+      WriteScheduler scheduler,
+      ProposalWindow window) {
+    this.window = window;
     this.context = context;
     this.forks = forks;
     this.stager = stager;
@@ -140,7 +147,14 @@ final class LongWriteRunner {
       if (!fork.needsMerge()) {
         return true;
       }
+      // A fork that ran ahead of the clock can be merged only by this entry.
+      if (write.leadMillis == 0 && !window.hasMergeCapacity(proposal)) {
+        queuesAwaitingMerge.add(queue);
+        return false;
+      }
       if (forks.tryMergeFork(fork)) {
+        proposal.hasMerge = true;
+        proposal.addApplyAction(this::resumeMerges);
         queue.getFirstRequest().addToKeyCounts(fork.getMissedKeyCount() - write.addedKeyCount);
         write.addedKeyCount = fork.getMissedKeyCount();
         return true;
@@ -188,11 +202,20 @@ final class LongWriteRunner {
     return due;
   }
 
-  /** The owner of the staged values cannot wait, since all other large values would wait too. */
+  private void resumeMerges() {
+    queuesAwaitingMerge.forEach(scheduler::resumeQueue);
+    queuesAwaitingMerge.clear();
+  }
+
+  /**
+   * Drops the request's staged values, for which all other large values would wait. Its next
+   * attempt has them staged again.
+   */
   private boolean tryWaitForPermit(WriteQueue queue) {
-    if (queue.getFirstRequest().isAbandoned() || stager.isOwner(queue)) {
+    if (queue.getFirstRequest().isAbandoned()) {
       return false;
     }
+    stager.endStaging(queue);
     removeRequest(queue);
     queue.hasWaitedForPermit = true;
     if (unlimitedWorkPermits.availablePermits() > 0) {
@@ -219,6 +242,7 @@ final class LongWriteRunner {
     queuesAwaitingAdmission.remove(queue);
     queuesAwaitingLock.remove(queue);
     queuesAwaitingPermit.remove(queue);
+    queuesAwaitingMerge.remove(queue);
     LongWrite write = admittedWrites.remove(queue);
     if (write != null) {
       endAttempt(write);

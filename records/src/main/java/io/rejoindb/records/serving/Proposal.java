@@ -15,6 +15,9 @@ final class Proposal {
   /** Whether the entry is proposed even if it changes no row. */
   boolean isRequired;
 
+  /** Whether the entry has the effects of a fork. */
+  boolean hasMerge;
+
   /** The memory that its changes take in the overlay. */
   long sizeBytes;
 

@@ -23,6 +23,7 @@ final class ProposalWindow {
 
   private static final long SMALL_ENTRY_BYTES = 64 << 10;
 
+  /** Applies separately to entries with a merge, one of which can exceed it, and to the others. */
   private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /** The most applied changes that the overlay keeps for the sake of slow fetches. */
@@ -39,6 +40,10 @@ final class ProposalWindow {
   private int uncommittedCount;
   private int uncommittedSmallCount;
   private long unappliedBytes;
+
+  /** The part of {@link #unappliedBytes} that is in entries with a merge. */
+  private long unappliedMergeBytes;
+
   private long appliedCount;
   private long releasedCount;
   private long lastProposedVersion;
@@ -65,8 +70,15 @@ final class ProposalWindow {
 
   boolean hasCapacity() {
     return uncommittedCount < MAX_UNCOMMITTED_COUNT
-        && unappliedBytes < MAX_UNAPPLIED_BYTES
+        && unappliedBytes - unappliedMergeBytes < MAX_UNAPPLIED_BYTES
         && (uncommittedSmallCount < MAX_SATURATED_SMALL_COUNT || !context.port().isCpuSaturated());
+  }
+
+  /**
+   * Returns whether a fork may be merged into {@code open}. If not, an earlier merge is unapplied.
+   */
+  boolean hasMergeCapacity(Proposal open) {
+    return unappliedMergeBytes + (open.hasMerge ? overlay.getOpenBytes() : 0) < MAX_UNAPPLIED_BYTES;
   }
 
   /**
@@ -107,6 +119,7 @@ final class ProposalWindow {
     throttle.recordEntry(payload.length);
     proposal.sizeBytes = overlay.getSealedBytes() - startBytes;
     unappliedBytes += proposal.sizeBytes;
+    unappliedMergeBytes += proposal.hasMerge ? proposal.sizeBytes : 0;
     uncommittedCount++;
     uncommittedSmallCount += proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
     unappliedProposals.add(proposal);
@@ -119,6 +132,7 @@ final class ProposalWindow {
     for (LogIndex index; (index = findOldestIndex()) != null && appliedIndex.isAtLeast(index); ) {
       Proposal proposal = unappliedProposals.remove();
       unappliedBytes -= proposal.sizeBytes;
+      unappliedMergeBytes -= proposal.hasMerge ? proposal.sizeBytes : 0;
       appliedCount++;
       proposal.runApplyActions();
     }

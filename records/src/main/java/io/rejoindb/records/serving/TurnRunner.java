@@ -46,7 +46,7 @@ final class TurnRunner {
     this.window = window;
     this.fetcher = fetcher;
     this.stager = stager;
-    longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler);
+    longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler, window);
     listener = context.port();
     maxLoopWorkBytes = context.options().maxLoopWorkBytes();
   }
