@@ -430,6 +430,17 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aRunningArchiverReportsARemovedGroup() throws Exception {
+    startCluster(2, Cli.getLauncher());
+    Cli archiver = startArchiver();
+
+    Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=0");
+    Cli.assertSucceeds("remove-group", configOption, "--group=1");
+
+    archiver.waitForOutput("Group 1: removed");
+  }
+
+  @Test
   void aRunningArchiverReplacesADamagedManifest() throws Exception {
     startCluster(1, Cli.getLauncher());
     client.execute(Commands.set(LOW_KEY, "1"));

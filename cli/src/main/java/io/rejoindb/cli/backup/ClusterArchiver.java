@@ -251,6 +251,7 @@ public final class ClusterArchiver {
         isBusy = delay.compareTo(GroupArchiver.MAX_POLL_DELAY) < 0;
         Thread.sleep(delay);
       }
+      archiver.reportRemoval();
     }
   }
 }

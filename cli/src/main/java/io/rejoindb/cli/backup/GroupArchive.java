@@ -186,6 +186,21 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
    * It may still have gaps.
    */
   void checkReaches(LogIndex backupIndex, long timeMillis) throws IOException {
+    long endMillis = findEndMillis(backupIndex, timeMillis);
+    if (endMillis < timeMillis) {
+      List<Path> files = listFiles(SEGMENT_SUFFIX);
+      String damage = files.isEmpty() ? null : readSegment(files.getLast()).damage();
+      throw describeGap(
+          timeMillis,
+          (endMillis == 0
+                  ? getDirectory() + " has no valid frame"
+                  : "it ends at " + Instant.ofEpochMilli(endMillis))
+              + (damage == null ? "" : "; " + damage));
+    }
+  }
+
+  /** Returns the last archived time, or any from {@code timeMillis} on, or 0 without a frame. */
+  long findEndMillis(LogIndex backupIndex, long timeMillis) throws IOException {
     // After the clock was set back, the last segment need not have the latest time.
     boolean mayBeSetBack = findStartIndex().isAfter(backupIndex);
     long endMillis = 0;
@@ -198,16 +213,7 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
         }
       }
     }
-    if (endMillis < timeMillis) {
-      List<Path> files = listFiles(SEGMENT_SUFFIX);
-      String damage = files.isEmpty() ? null : readSegment(files.getLast()).damage();
-      throw describeGap(
-          timeMillis,
-          (endMillis == 0
-                  ? getDirectory() + " has no valid frame"
-                  : "it ends at " + Instant.ofEpochMilli(endMillis))
-              + (damage == null ? "" : "; " + damage));
-    }
+    return endMillis;
   }
 
   List<OwnershipEvent> readOwnershipEvents(LogIndex after) throws IOException {

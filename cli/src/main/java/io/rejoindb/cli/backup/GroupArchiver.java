@@ -379,6 +379,10 @@ final class GroupArchiver {
             .anyMatch(responder -> initialHistory.equals(responder.report().history()));
   }
 
+  void reportRemoval() {
+    reportState("removed");
+  }
+
   /** Withdraws {@code current} while {@link #archiveReply} blocks. Thread-safe. */
   synchronized void reportLag() {
     reportState(reportedState);

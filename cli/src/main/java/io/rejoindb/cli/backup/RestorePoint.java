@@ -68,15 +68,20 @@ public record RestorePoint(
             + damages);
   }
 
-  /** Includes the groups that were added after the backup, and own slots at the time. */
+  /**
+   * Includes the groups that were added after the backup, and own slots at the time. An archive
+   * that ends before the backup is of an earlier cluster in the same directory.
+   */
   private RestorePoint withAddedGroups() throws IOException {
     if (time == null) {
       return this;
     }
     RestorePoint point = this;
+    long backupMillis = manifest.startedAt().toEpochMilli();
     for (GroupArchive archive :
         GroupArchive.listArchivesFromCreation(backups, manifest.layout().getGroupIdLimit())) {
-      if (point.manifest.findGroup(archive.group()).isEmpty()) {
+      if (point.manifest.findGroup(archive.group()).isEmpty()
+          && archive.findEndMillis(LogIndex.ZERO, backupMillis) >= backupMillis) {
         RestorePoint extended =
             new RestorePoint(backups, backupName, point.manifest.withAddedGroup(archive), time);
         point =

@@ -163,6 +163,20 @@ class MovedSlotsRestoreTest {
     assertThat(exportGroups(7)).contains("{b}later");
   }
 
+  @Test
+  void anAddedGroupOfAnEarlierClusterInTheDirectoryIsIgnored() throws IOException {
+    Path earlierBackups = Files.createDirectory(directory.resolve("earlier"));
+    try (var earlier = new ArchivedCluster(earlierBackups, new ClusterLayout("orders", 3, 3, 0))) {
+      earlier.moveSlots(MOVED_SLOTS, earlier.getGroup(0), earlier.addGroup(), 1, 1);
+    }
+    Directories.copyTree(
+        earlierBackups.resolve("archive/group-3"), backups.resolve("archive/group-3"));
+    cluster.createBackup(3);
+    archiveAllGroups(10);
+
+    assertThat(exportGroups(7)).contains("{b}moved");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void aRestoredGroupStartsAboveTheEpochOfAnotherGroup(int backupSeconds) throws IOException {
