@@ -18,7 +18,7 @@ The group count determined slots, witnesses, gossip neighbors and the Java clien
 | Resuming | Wait for running moves, then plan again | A plan file would be outdated and on one machine. |
 | The plan | Greedy runs of consecutive slots, by excess load and size | Single slots would fragment the map and follow sampling noise. |
 
-With 16,384 ranges, `CLUSTER SLOTS` first had 8.9 MB and took 31 to 49 ms to encode. Listing followers once per group made that 3.7 MB and 3 to 9 ms.
+With 16,384 ranges, `CLUSTER SLOTS` first had 8.9 MB and took 31 to 49 ms to encode. Listing followers once per group made that 3.7 MB and 3 to 9 ms. That was undone, because it [broke ioredis](bugs/ioredis-refuses-pipeline-after-move.md).
 
 The Java client of 0.1.0 takes a range's position for its group id. After `add-groups` it answered 40 of 40 increments rightly. After a rebalance,
 a running one answered 23 and failed 17, and a new one failed all, with `WRONGGROUP` and no wrong answer.

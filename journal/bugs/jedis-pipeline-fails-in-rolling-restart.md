@@ -6,6 +6,6 @@
 
 **Cause.** Jedis keeps pooled connections to the stopped process. A single command retries on another one, but a pipeline only logs the connection error.
 
-**Open.** The server cannot reach a closed connection. With `setTestOnBorrow(true)` on the pool, the test passed in one run. That checks the connection before every command, at a cost that was not measured, so the manual offers it but does not prescribe it.
+**Open.** No server can fix it: the connection is idle from before the stop until after the restart, so no reply can tell Jedis of it, and the pipeline reaches no process. Jedis already gets the end of the stream, and does not check for it. With `setTestOnBorrow(true)` on the pool, the test passed in one run. That checks the connection before every command, at a cost that was not measured, so the manual offers it but does not prescribe it.
 
 **Test.** `StockClientsTest.jedisPipelineGetsAReplyOrARedirectionAfterARestart`, expected to fail.

@@ -17,4 +17,4 @@ Jedis follows no `ASK` there either. Relaying `SCAN` to the leader would cure th
 
 **How to avoid it.** In redis-py, repeat the call. In Jedis, scan each primary through a connection of its own, and send a command with a key to refresh the slot map.
 
-**Test.** `StockClientsTest.jedisScansTheCluster`, which is expected to fail.
+**Test.** `StockClientsTest.jedisScansTheCluster` and `redisPyScansTheClusterAfterALeaderChange`, which are expected to fail.

@@ -40,7 +40,7 @@ enum ClientLibrary {
           case REJOINDB, JEDIS, LETTUCE, SPRING_DATA_REDIS -> createJavaCommand();
           case IOREDIS -> createNodeCommand("ioredis");
           case NODE_REDIS -> createNodeCommand("node-redis");
-          case REDIS_PY -> createPythonCommand();
+          case REDIS_PY -> createPythonCommand("increment.py");
         };
     return Stream.concat(program, seeds.stream().map(Address::toString)).toList();
   }
@@ -65,11 +65,11 @@ enum ClientLibrary {
     return Stream.of("node", directory.resolve("increment.js").toString(), library);
   }
 
-  private static Stream<String> createPythonCommand() throws IOException {
+  static Stream<String> createPythonCommand(String scriptName) throws IOException {
     String python = System.getenv().getOrDefault("REJOINDB_CLIENT_PYTHON", "python3");
     ExternalPrograms.requireInstalled(
         "redis-py", ExternalPrograms.runProgram("env", python, "-c", "import redis"));
     return Stream.of(
-        python, Cli.ROOT.resolve("acceptance/src/test/python/increment.py").toString());
+        python, Cli.ROOT.resolve("acceptance/src/test/python").resolve(scriptName).toString());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.ArrayOutput;
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
@@ -94,6 +95,22 @@ class StockClientsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a former leader redirects commands without a key",
+      withExceptions = AssertionError.class)
+  void redisPyScansTheClusterAfterALeaderChange() throws Exception {
+    assertThat(callRedisPyAfterLeaderChange("count_keys")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library sends the two commands to different nodes",
+      withExceptions = AssertionError.class)
+  void redisPyPipelineKeepsItsOrderWhileAnotherThreadUpdatesTheSlotMap() throws Exception {
+    assertThat(callRedisPyAfterLeaderChange("set_and_get")).isEqualTo("2");
+  }
+
+  @Test
   void lettuceSeesNoErrorInRollingRestart() throws Exception {
     LocalCluster cluster = startCluster();
 
@@ -173,6 +190,33 @@ class StockClientsTest {
       return (List<?>)
           connection.execute("RJ.TXN", new ArrayOutput<>(ByteArrayCodec.INSTANCE), arguments);
     }
+  }
+
+  /** Returns the line that {@code leader_change.py} prints for {@code callName}. */
+  private String callRedisPyAfterLeaderChange(String callName) throws Exception {
+    Stream<String> program = ClientLibrary.createPythonCommand("leader_change.py");
+    LocalCluster cluster = clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER));
+    GroupId group = LAYOUT.getGroups().getFirst();
+    MemberName leader = cluster.waitForLeader(group);
+    MemberName firstMember = LAYOUT.getMemberName(group, 0);
+    MemberName successor =
+        leader.equals(firstMember) ? LAYOUT.getMemberName(group, 1) : firstMember;
+    String seed = cluster.getAddresses().getAddress(leader).toString();
+    Process process =
+        new ProcessBuilder(Stream.concat(program, Stream.of(callName, seed)).toList())
+            .redirectErrorStream(true)
+            .start();
+    clusters.closeLater(process::destroyForcibly);
+    String firstLine = process.inputReader(UTF_8).readLine();
+    if (!"ready".equals(firstLine)) {
+      throw new IOException("expected \"ready\" from leader_change.py, got " + firstLine);
+    }
+
+    Cli.assertSucceeds("move-leader", "--config", cluster.getConfig().getFile(), successor);
+    // Until then, the former leader forwards requests.
+    Thread.sleep(1_000);
+    process.outputWriter(UTF_8).append('\n').flush();
+    return process.inputReader(UTF_8).readLine();
   }
 
   private LocalCluster startCluster() throws Exception {

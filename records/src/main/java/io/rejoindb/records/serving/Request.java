@@ -112,10 +112,14 @@ public final class Request {
 
   /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
   public static Request watch(WatchSet watchSet, byte[][] arguments, int slot) {
+    long watchIndex = watchSet.addPendingWatch();
     Command command =
         Command.createInternal(keyspace -> {
           for (int index = 1; index < arguments.length; index++) {
             watchSet.addKey(keyspace, arguments[index]);
+          }
+          if (!keyspace.isDryRun()) {
+            watchSet.markExecuted(watchIndex);
           }
           return Reply.OK;
         });
@@ -227,6 +231,14 @@ public final class Request {
   void markRedirected(IntFunction<Reply> replyForSlot) {
     if (isWrite && sequence != null) {
       sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
+    }
+  }
+
+  /** Opens a refusal at this read, so that the later writes of its pipeline are redirected too. */
+  void markReadRedirected(IntFunction<Reply> replyForSlot) {
+    if (sequence != null) {
+      sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
+      sequence.markRefused(number, replyForSlot.apply(slot));
     }
   }
 
@@ -354,6 +366,11 @@ public final class Request {
 
   int getKeySlot() {
     return keySlot;
+  }
+
+  /** Returns the slot of a read, or {@link #NO_SLOT} if it can observe the writes of every slot. */
+  int getReadSlot() {
+    return feedRequest == null ? slot : NO_SLOT;
   }
 
   /** Returns whether the request may be executed in a state with {@code ownership}. */

@@ -60,6 +60,19 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return null;
     }
 
+    /** Like {@link #findWriteRefusal}, for a read. */
+    default @Nullable Reply findReadRefusal(E exchange, int slot) {
+      return null;
+    }
+
+    /**
+     * Returns the reply by slot with which the client resends {@code exchange} on a new connection,
+     * or null. It is called for a request that would pass an unread refusal.
+     */
+    default @Nullable IntFunction<Reply> findSelfRedirection(E exchange) {
+      return null;
+    }
+
     /** Returns the answer to a read that {@code redirection} sends to another process. */
     default Reply adaptReadRedirection(Request read, Reply redirection) {
       return redirection;
@@ -341,8 +354,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         continue;
       }
       if (next.getRequest().findEarlierRedirection() != null
-          || (next.getRequest().isWrite()
-              && sequence.findUnreadRefusal(next.getRequest().getKeySlot()) != null)
+          || isBehindUnreadRefusal(next.getRequest())
           || !stream.tryForward(next, loop, this)) {
         return false;
       }
@@ -352,8 +364,19 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     return true;
   }
 
+  private boolean isBehindUnreadRefusal(Request request) {
+    return request.isWrite()
+        ? sequence.findUnreadRefusal(request.getKeySlot()) != null
+        : sequence.findUnreadRedirection(request.getReadSlot()) != null;
+  }
+
   private void submit(E exchange) {
-    if (refuseIfBehindUnreadRefusal(exchange)) {
+    if (isBehindUnreadRefusal(exchange.getRequest()) && tryRedirectToSelf(exchange)) {
+      return;
+    }
+    if (exchange.getRequest().isWrite()
+        ? refuseIfBehindUnreadRefusal(exchange)
+        : refuseReadIfBehindRedirection(exchange)) {
       return;
     }
     if (submitted.isEmpty()) {
@@ -363,10 +386,36 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     pipeline.submit(exchange.getRequest());
   }
 
+  private boolean tryRedirectToSelf(E exchange) {
+    IntFunction<Reply> redirection = connection.findSelfRedirection(exchange);
+    if (redirection == null) {
+      return false;
+    }
+    Request request = exchange.getRequest();
+    if (sequence.refusesAllWrites()) {
+      // The write will be resent, so the reads behind it must be too.
+      request.markRedirected(redirection);
+    }
+    exchange.setReply(redirection.apply(request.getKeySlot()));
+    return true;
+  }
+
+  private boolean refuseReadIfBehindRedirection(E exchange) {
+    Reply error = connection.findReadRefusal(exchange, exchange.getRequest().getReadSlot());
+    if (error == null) {
+      return false;
+    }
+    if (sequence.redirectsAllReads()) {
+      exchange.getRequest().markReadRedirected(sequence.getLastRedirection());
+    }
+    answerWithError(exchange, error);
+    return true;
+  }
+
   private boolean refuseIfBehindUnreadRefusal(E exchange) {
     Request request = exchange.getRequest();
     Reply error = request.findEarlierRedirection();
-    if (request.isWrite() && (error == null || !sequence.areAllSlotsRedirected())) {
+    if (error == null || !sequence.areAllSlotsRedirected()) {
       Reply unreadError = connection.findWriteRefusal(exchange, request.getKeySlot());
       error = unreadError == null ? error : unreadError;
     }

@@ -146,6 +146,17 @@ public final class RequestSequence {
     return hasEndedRefusal ? EARLIER_WRITE_ERROR : null;
   }
 
+  /**
+   * Returns the redirection for a read of {@code slot} that would pass a redirected write, or null.
+   * Libraries resend that write and report its result, so the read must be resent behind it. They
+   * report every other refusal, after which a read has no write to wait for.
+   */
+  public @Nullable Reply findUnreadRedirection(int slot) {
+    return !hasIndependentWrites && allRedirections.coversSlot(slot)
+        ? allRedirections.findReply(slot)
+        : null;
+  }
+
   /** Declares that the client has read the errors of all pipelines that have ended. */
   public void clearEndedRefusals() {
     hasEndedRefusal = false;
@@ -157,6 +168,11 @@ public final class RequestSequence {
   /** Returns whether {@link #findUnreadRefusal} has an error for every slot. */
   public boolean refusesAllWrites() {
     return findUnreadRefusal(Request.NO_SLOT) != null;
+  }
+
+  /** Returns whether {@link #findUnreadRedirection} has an error for every slot. */
+  public boolean redirectsAllReads() {
+    return !hasIndependentWrites && allRedirections.coversAllSlots();
   }
 
   IntFunction<Reply> getLastRedirection() {
@@ -190,7 +206,7 @@ public final class RequestSequence {
     return number > firstDeferredNumber;
   }
 
-  static boolean isRedirection(Reply reply) {
+  public static boolean isRedirection(Reply reply) {
     return reply instanceof Reply.SimpleError error
         && (error.code().equals("MOVED") || error.code().equals("OTHERGROUP"));
   }

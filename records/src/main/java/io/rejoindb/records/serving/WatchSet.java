@@ -28,7 +28,21 @@ public final class WatchSet {
 
   private boolean isOverflowed;
 
+  private long requestedWatchCount;
+
+  /** Counts the {@code WATCH} commands before the first one that was not executed. */
+  private long executedWatchCount;
+
   private record WatchedKey(byte[] key, long version, int creationCount, long ownershipEpoch) {}
+
+  /** Records a {@code WATCH}, and returns its index. {@code EXEC} aborts unless it is executed. */
+  public synchronized long addPendingWatch() {
+    return requestedWatchCount++;
+  }
+
+  synchronized void markExecuted(long watchIndex) {
+    executedWatchCount += watchIndex == executedWatchCount ? 1 : 0;
+  }
 
   synchronized void addKey(KeyspaceWriter keyspace, byte[] key) {
     long version = keyspace.getVersion(key);
@@ -71,8 +85,8 @@ public final class WatchSet {
   }
 
   /**
-   * Returns true also if the session has changed, if a slot has moved, or if too many keys were to
-   * be watched.
+   * Returns true also if the session has changed, if a slot has moved, if a {@code WATCH} was
+   * refused, or if too many keys were to be watched.
    */
   synchronized boolean hasChanged(KeyspaceWriter keyspace) {
     if (keyspace.isDryRun()) {
@@ -80,7 +94,9 @@ public final class WatchSet {
       return false;
     }
     CreationLog currentLog = keyspace.getCreationLog();
-    if (isOverflowed || !currentLog.getSessionIdentity().equals(sessionIdentity)) {
+    if (isOverflowed
+        || executedWatchCount < requestedWatchCount
+        || !currentLog.getSessionIdentity().equals(sessionIdentity)) {
       return true;
     }
     SlotOwnership ownership = keyspace.getOwnership();

@@ -28,17 +28,18 @@ final class CallEndDetector {
     return client.libraryName.startsWith("redis-py");
   }
 
+  /** Returns whether the input so far is a whole call, provided that it ends with a request. */
+  boolean isWholeCall() {
+    return burstBytes <= MAX_UNSPLIT_BYTES || client.commandCount - burstStartCommandCount == 1;
+  }
+
   /**
    * Records {@code byteCount} received bytes, and returns whether they start a new call.
    *
    * @param isIdle whether all earlier input has been answered
    */
   boolean recordInput(int byteCount, boolean isIdle) {
-    boolean startsCall =
-        isIdle
-            && isSupportedLibrary()
-            && (burstBytes <= MAX_UNSPLIT_BYTES
-                || client.commandCount - burstStartCommandCount == 1);
+    boolean startsCall = isIdle && isSupportedLibrary() && isWholeCall();
     if (isIdle) {
       burstBytes = 0;
       burstStartCommandCount = client.commandCount;

@@ -15,6 +15,7 @@ import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final ReplyWriter writer;
   private final FlowControl flowControl;
   private final PipelineRefusal pipelineRefusal;
+  private final SelfRedirects selfRedirects;
   private final StallMonitor stallMonitor;
   private final BulkDetector bulkDetector;
   private final LoopSelector loopSelector;
@@ -80,6 +82,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
             this::onMemoryAvailable);
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
+    selfRedirects = new SelfRedirects(client);
     writer =
         new ReplyWriter(
             channel,
@@ -192,6 +195,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public @Nullable Reply findReadRefusal(Exchange exchange, int slot) {
+    return pipelineRefusal.findReadRefusal(exchange, slot);
+  }
+
+  @Override
+  public @Nullable IntFunction<Reply> findSelfRedirection(Exchange exchange) {
+    return selfRedirects.findRedirection(exchange);
+  }
+
+  @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
     return client.transaction.replaceWatchedRedirection(
         read.getSlot(),
@@ -260,10 +273,33 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   /** Closes the connection if it has sent all replies and has been silent for {@code idleNanos}. */
   void closeIfIdleFor(long idleNanos) {
-    if (writer.isIdle() && loop.getNanos() - lastProgressNanos >= idleNanos) {
+    if (writer.isIdle()
+        && loop.getNanos() - lastProgressNanos >= idleNanos
+        && !isReceivingPipeline(idleNanos)) {
       client.isQuitting = true;
       advance();
     }
+  }
+
+  /** Like {@link #closeWithErrors}, once no pipeline is arriving that a close would repeat. */
+  void closeAfterPipeline(long idleNanos) {
+    if (!isReceivingPipeline(idleNanos)) {
+      closeWithErrors();
+    }
+  }
+
+  /**
+   * Returns whether redis-py may be sending a pipeline. After a close, it would repeat the answered
+   * writes too. Between two requests, a silence of {@code idleNanos} ends the pipeline.
+   */
+  private boolean isReceivingPipeline(long idleNanos) {
+    boolean isAtBoundary = reader.isBetweenRequests();
+    long timeoutNanos =
+        isAtBoundary && writer.isIdle() ? idleNanos : context.options().stallTimeout().toNanos();
+    return hasWritten
+        && !client.isQuitting
+        && pipelineRefusal.mayContinueCall(isAtBoundary)
+        && loop.getNanos() - lastProgressNanos < timeoutNanos;
   }
 
   /**
@@ -323,8 +359,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       client.hasForwardedRequest |= router.hasForwardedRequests();
       writer.encodeReadyReplies(loop.getMetrics());
     } while (readRequests());
-    Exchange unansweredWrite = pipelineRefusal.findUnansweredWrite();
-    if (unansweredWrite != null && writer.isNext(unansweredWrite)) {
+    Exchange unansweredRequest = pipelineRefusal.findUnansweredRequest();
+    if (unansweredRequest != null && writer.isNext(unansweredRequest)) {
       router.close();
       writer.discardReplies();
     }

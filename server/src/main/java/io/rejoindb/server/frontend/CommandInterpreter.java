@@ -161,6 +161,13 @@ final class CommandInterpreter {
     }
     error = findRoutingError(slot, command.isWrite() || client.transaction.isOpen());
     if (error != null) {
+      Exchange queued =
+          RequestSequence.isRedirection(error)
+              ? client.transaction.tryQueueRedirectedCommand()
+              : null;
+      if (queued != null) {
+        return queued;
+      }
       return command.isWrite() ? rejectWrite(error) : rejectCommand(error);
     }
     Request request = Request.of(command, arguments, slot);
@@ -209,9 +216,11 @@ final class CommandInterpreter {
     }
     int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
     Reply error = findRoutingError(slot, true);
-    return error != null
-        ? rejectWrite(error)
-        : Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
+    if (error != null) {
+      client.transaction.markWatchRejected();
+      return rejectWrite(error);
+    }
+    return Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
   }
 
   private Exchange rejectWithinTransaction(String name) {

@@ -338,7 +338,7 @@ public final class Frontend {
     if (!isOverdue) {
       loops.executeForEach(connection -> connection.closeIfIdleFor(DRAIN_IDLE_NANOS));
     } else {
-      loops.executeForEach(ClientConnection::closeWithErrors);
+      loops.executeForEach(connection -> connection.closeAfterPipeline(DRAIN_IDLE_NANOS));
     }
     coreLoop.schedule(
         () -> continueDrain(deadlineNanos, drained), DRAIN_POLL_MILLIS, TimeUnit.MILLISECONDS);

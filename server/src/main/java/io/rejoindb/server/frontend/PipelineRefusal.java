@@ -1,6 +1,7 @@
 package io.rejoindb.server.frontend;
 
 import io.netty.channel.Channel;
+import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.RequestSequence;
 import io.rejoindb.resp.Reply;
 import java.util.concurrent.ScheduledFuture;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No pause proves that the client has read the error. So a later write that would pass it is not
  * executed either, and ends the connection; see {@link #findWriteRefusal}. The exception is a
- * library whose next call can be recognized; see {@link CallEndDetector}.
+ * library whose next call can be recognized; see {@link CallEndDetector}. The same holds for a read
+ * that would pass a redirected write.
  */
 final class PipelineRefusal {
   /**
@@ -37,6 +39,9 @@ final class PipelineRefusal {
   /** Longer than a pause, since writes to other slots can separate those of one pipeline. */
   private static final int MOVED_SLOTS_PAUSE_CHECK_COUNT = 200;
 
+  private static final Reply KEYLESS_READ_ERROR =
+      Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
+
   private final Channel channel;
   private final ClientState client;
   private final RequestSequence sequence;
@@ -45,10 +50,10 @@ final class PipelineRefusal {
   private final CallEndDetector callEndDetector;
   private boolean isActive;
   private boolean endsConnection;
-  private @Nullable Exchange unansweredWrite;
+  private @Nullable Exchange unansweredRequest;
 
-  /** A write to a slot that has returned. It stops no write to another slot. */
-  private @Nullable Exchange withheldWrite;
+  /** A request for a slot that has returned. It stops no write to another slot. */
+  private @Nullable Exchange withheldExchange;
 
   /** The sequence number of the exchange whose reply waits for the pause. */
   private long withheldNumber;
@@ -84,6 +89,7 @@ final class PipelineRefusal {
     silentCheckCount = 0;
     if (callEndDetector.recordInput(byteCount, isWriterIdle && reader.isBetweenRequests())) {
       sequence.clearEndedRefusals();
+      client.transaction.clearRefusedWatches();
       endsConnection = false;
       hasDeferredClose = false;
     }
@@ -99,34 +105,58 @@ final class PipelineRefusal {
    */
   @Nullable Reply findWriteRefusal(Exchange write, int slot) {
     Reply error = sequence.findUnreadRefusal(slot);
-    if (error == null) {
-      return null;
-    }
-    endsConnection = true;
-    if (!sequence.refusesAllWrites()) {
-      withheldWrite = withheldWrite == null ? write : withheldWrite;
-    } else if (unansweredWrite == null && !write.isInTransaction() && !canDeferClose()) {
-      unansweredWrite = write;
-      client.isQuitting = true;
+    if (error != null) {
+      scheduleClose(write, sequence.refusesAllWrites());
     }
     return error;
+  }
+
+  /** Like {@link #findWriteRefusal}, for a read that would pass a redirected write. */
+  @Nullable Reply findReadRefusal(Exchange read, int slot) {
+    Reply error = sequence.findUnreadRedirection(slot);
+    if (error == null) {
+      // The resent write to a returned slot will take effect in this group.
+      return slot == Request.NO_SLOT && withheldExchange != null ? KEYLESS_READ_ERROR : null;
+    }
+    // The rest of a redirected pipeline gets errors, like its writes.
+    if (!sequence.areAllSlotsRedirected()) {
+      scheduleClose(read, sequence.redirectsAllReads());
+    }
+    return error;
+  }
+
+  private void scheduleClose(Exchange blockedExchange, boolean areAllSlotsBlocked) {
+    endsConnection = true;
+    if (!areAllSlotsBlocked) {
+      withheldExchange = withheldExchange == null ? blockedExchange : withheldExchange;
+    } else if (unansweredRequest == null
+        && !blockedExchange.isInTransaction()
+        && !canDeferClose()) {
+      unansweredRequest = blockedExchange;
+      client.isQuitting = true;
+    }
+  }
+
+  /** Returns whether further input may belong to the current call of redis-py. */
+  boolean mayContinueCall(boolean isAtBoundary) {
+    return callEndDetector.isSupportedLibrary() && !(isAtBoundary && callEndDetector.isWholeCall());
   }
 
   private boolean canDeferClose() {
     return callEndDetector.isSupportedLibrary() && !hasDeferredClose;
   }
 
-  /** Returns the write before whose reply the connection must close, or null. */
-  @Nullable Exchange findUnansweredWrite() {
-    return unansweredWrite;
+  /** Returns the request before whose reply the connection must close, or null. */
+  @Nullable Exchange findUnansweredRequest() {
+    return unansweredRequest;
   }
 
   /** Returns whether the reply of {@code head}, the connection's oldest exchange, must wait. */
   boolean withholdReply(Exchange head) {
-    if (head.equals(unansweredWrite)) {
+    if (head.equals(unansweredRequest)) {
       return true;
     }
-    if (!head.equals(withheldWrite) && !sequence.isInOpenRefusal(head.getSequenceNumber())) {
+    if (!head.equals(withheldExchange) && !sequence.isInOpenRefusal(head.getSequenceNumber())) {
       return false;
     }
     withheldNumber = head.getSequenceNumber();
@@ -167,7 +197,8 @@ final class PipelineRefusal {
     scheduledCheck = null;
     boolean isAtBoundary = reader.isBetweenRequests();
     silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
-    boundaryCheckCount += isAtBoundary ? 1 : 0;
+    // redis-py pauses at the end of each call, and repeats all of a call that a close interrupts.
+    boundaryCheckCount += isAtBoundary && !callEndDetector.isSupportedLibrary() ? 1 : 0;
     boolean hasPaused = isAtBoundary && silentCheckCount >= PAUSE_CHECK_COUNT;
     movedSlotsSilentCheckCount =
         sequence.areAllSlotsRedirected()
@@ -189,8 +220,9 @@ final class PipelineRefusal {
     boolean needsClose = endsConnection && !client.transaction.isActive();
     client.isQuitting |= !hasPaused || (needsClose && !canDeferClose());
     hasDeferredClose |= needsClose;
+    endsConnection = false;
     isActive = false;
-    withheldWrite = null;
+    withheldExchange = null;
     if (sequence.isInOpenRefusal(withheldNumber)) {
       sequence.endRefusal();
     } else {

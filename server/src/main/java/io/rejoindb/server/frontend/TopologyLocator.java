@@ -25,11 +25,15 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
   }
 
   IntFunction<Reply> createRedirection(Address address) {
-    return slot -> Errors.createMoved(slot == Request.NO_SLOT ? getFirstOwnSlot() : slot, address);
+    return createRedirection(context.topology(), address);
   }
 
-  private int getFirstOwnSlot() {
-    Topology topology = context.topology();
+  static IntFunction<Reply> createRedirection(Topology topology, Address address) {
+    return slot ->
+        Errors.createMoved(slot == Request.NO_SLOT ? getFirstOwnSlot(topology) : slot, address);
+  }
+
+  private static int getFirstOwnSlot(Topology topology) {
     List<SlotRange> ranges = topology.getSlotMap().getRanges(topology.getOwnGroup());
     return ranges.isEmpty() ? 0 : ranges.getFirst().first();
   }

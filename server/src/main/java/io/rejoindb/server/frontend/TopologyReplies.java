@@ -93,13 +93,12 @@ final class TopologyReplies {
         : members;
   }
 
-  /** Followers serve nothing, so only the first range of a group lists them. */
+  /** Every range lists all members, because ioredis identifies a group by that list. */
   private static List<SlotsEntry> createSlotsEntries(GroupState state) {
     List<Reply> members = state.members().stream().map(TopologyReplies::describeSlotsNode).toList();
     List<SlotsEntry> entries = new ArrayList<>();
     for (SlotRange range : state.ranges()) {
-      Stream<Reply> nodes = members.stream().limit(entries.isEmpty() ? members.size() : 1);
-      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), nodes).toList());
+      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), members.stream()).toList());
       entries.add(new SlotsEntry(range.first(), Reply.preEncode(entry)));
     }
     return entries;

@@ -42,6 +42,8 @@ final class Transaction {
   private int actionCount;
   private boolean hasFailed;
   private boolean isWatchLossReported;
+  private boolean hasRejectedWatch;
+  private boolean hasRedirectedCommand;
 
   /** The reply to {@code EXEC} once the queue and the watched keys have been dropped. */
   private @Nullable Reply refusal;
@@ -122,6 +124,26 @@ final class Transaction {
   }
 
   /**
+   * Records a {@code WATCH} that got a routing error. It aborts a transaction that has another
+   * {@code WATCH}.
+   */
+  void markWatchRejected() {
+    hasRejectedWatch = true;
+  }
+
+  /**
+   * Queues a command for another group, and makes {@code EXEC} abort. Returns null unless a watched
+   * transaction is open, which a library would repeat at that group without its {@code WATCH}.
+   */
+  @Nullable Exchange tryQueueRedirectedCommand() {
+    if (!isOpen() || watchSet == null || !watchSet.isStarted()) {
+      return null;
+    }
+    hasRedirectedCommand = true;
+    return Exchange.ofReply(QUEUED);
+  }
+
+  /**
    * Returns the reply to a command on {@code slot} that would get {@code redirection}. A library
    * would follow it and go on with its transaction at a member where it watches nothing. Only the
    * first such command gets an error instead, so that a client which never unwatches still finds
@@ -135,10 +157,21 @@ final class Transaction {
     return WATCH_LOST_ERROR;
   }
 
+  /**
+   * Declares that the client has read all replies, and so knows that no {@code WATCH} succeeded.
+   */
+  void clearRefusedWatches() {
+    if (!isActive() && refusal == null) {
+      unwatchKeys();
+    }
+  }
+
   void unwatchKeys() {
     watchSet = null;
     watchedBytes = 0;
     isWatchLossReported = false;
+    hasRejectedWatch = false;
+    hasRedirectedCommand = false;
     refusal = null;
   }
 
@@ -205,6 +238,12 @@ final class Transaction {
   }
 
   private Exchange createExchange(List<QueuedCommand> commands) {
+    if (hasRedirectedCommand) {
+      return Exchange.ofReply(Reply.NULL_ARRAY);
+    }
+    if (hasRejectedWatch && watchSet != null) {
+      watchSet.addPendingWatch();
+    }
     List<Request> requests = new ArrayList<>();
     for (QueuedCommand command : commands) {
       if (command instanceof QueuedRequest(Request request)) {

@@ -87,8 +87,13 @@ class PipelineRefusalTest extends FrontendTestBase {
     client.sendRaw(" 1\r\nGET b\r\nSET c 1\r\n");
 
     assertThat(client.receive(3))
-        .containsExactly("-MOVED 3300 127.0.0.1:7003", "nil", "-MOVED 7365 127.0.0.1:7003");
-    assertThat(client.call("DBSIZE")).isEqualTo("0");
+        .containsExactly(
+            "-MOVED 3300 127.0.0.1:7003",
+            "-MOVED 3300 127.0.0.1:7003",
+            "-MOVED 7365 127.0.0.1:7003");
+    try (var otherClient = server.connect()) {
+      assertThat(otherClient.call("DBSIZE")).isEqualTo("0");
+    }
     assertWriteNeedsNewConnection();
   }
 
@@ -159,9 +164,6 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only writes repeat an earlier redirection",
-      withExceptions = AssertionError.class)
   void redirectsAReadBehindAWriteToAReturnedSlot() throws Exception {
     startLeader();
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
@@ -170,6 +172,62 @@ class PipelineRefusalTest extends FrontendTestBase {
 
     assertThat(listCodes(client.callAll("SET a 2", "GET a", "GET b")))
         .containsExactly("-MOVED", "-MOVED", "nil");
+  }
+
+  @Test
+  void refusesAKeylessReadBehindAWriteToAReturnedSlot() throws IOException {
+    startLeader();
+    assertThat(client.callAll("SET a 1", "DBSIZE")).endsWith("0");
+    acquireAllSlots();
+
+    assertThat(listCodes(client.callAll("SET a 2", "DBSIZE")))
+        .containsExactly("-MOVED", "-NOTAPPLIED");
+  }
+
+  @Test
+  void redirectsAReadOfAReturnedSlotAfterAPause() throws Exception {
+    startLeader();
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    Thread.sleep(300);
+    acquireAllSlots();
+
+    assertThat(client.call("GET a")).startsWith("-MOVED");
+    assertThat(reconnectAfterClose().call("GET a")).isEqualTo("nil");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET b", "DBSIZE"})
+  void newLeaderExecutesNoReadBehindARedirectedWriteAfterAPause(String read) throws Exception {
+    redirectWriteAndBecomeLeaderAfterPause("SET b 1");
+
+    client.send(read);
+
+    // A server that was too busy to notice the pause redirects the read.
+    assertThat(receiveUnlessClosed()).matches("closed|-MOVED.*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redisPyGetsRedirectionsForAWholePipelineAfterTheLeadershipReturns(boolean startsWithRead)
+      throws Exception {
+    String write = "SET b " + "x".repeat(1_100);
+    redirectWriteAndBecomeLeaderAfterPause(REDIS_PY_HANDSHAKE, write, "GET b");
+
+    var replies =
+        startsWithRead ? client.callAll("GET b", "SET b 1") : client.callAll("SET b 1", "GET b");
+
+    assertThat(listCodes(replies)).containsOnly("-MOVED");
+    assertThat(client.callAll("SET b 2", "GET b")).containsExactly("OK", "2");
+  }
+
+  @Test
+  void redisPyKeepsItsConnectionForAReadOfAReturnedSlot() throws IOException {
+    startLeader();
+    client.call(REDIS_PY_HANDSHAKE);
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    acquireAllSlots();
+
+    assertThat(List.of(client.call("GET a"), client.call("GET a"))).endsWith("nil");
   }
 
   @ParameterizedTest
@@ -202,6 +260,42 @@ class PipelineRefusalTest extends FrontendTestBase {
     client.send(piece);
 
     assertThat(reconnectAfterClose().call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rest of a stalled pipeline has the same bytes as the library's next call",
+      withExceptions = AssertionError.class)
+  void pipelineOfRedisPyGetsNoHoleAfterAStallBehindItsFirstRequest() throws IOException {
+    refuseRedisPyAndBecomeLeader("SET b " + "x".repeat(20_000));
+
+    assertThat(client.call("SET {b}done 1")).startsWith("-NOTAPPLIED");
+  }
+
+  @Test
+  void ioredisIsRedirectedToANewConnectionUntilItIgnoresThat() throws Exception {
+    refuseWritesAndBecomeLeader(
+        List.of("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER 6.2.0"), "INCR b");
+
+    assertThat(client.callAll("SET b 1", "GET b"))
+        .containsOnly("-MOVED 3300 " + server.topology.getSelf().address());
+    Thread.sleep(2_300);
+
+    client.send("SET b 2");
+    assertThat(receiveUnlessClosed()).matches("closed|-MOVED.*");
+    assertThat(server.connect().call("GET b")).isEqualTo("nil");
+  }
+
+  @Test
+  void longPipelineOfRedisPyIsAnsweredToItsEndBehindARefusal() throws Exception {
+    startLeader();
+    client.call(REDIS_PY_HANDSHAKE);
+
+    client.send("INCR c", OVERSIZED_SET);
+    int writeCount = sendWithoutPause("INCR b");
+    client.sendRaw("PING\r\n");
+
+    assertThat(client.receive(writeCount + 3)).startsWith("1").endsWith("PONG");
   }
 
   @Test
@@ -261,11 +355,33 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {
+    refuseWritesAndBecomeLeader(List.of(REDIS_PY_HANDSHAKE), writes);
+  }
+
+  private void refuseWritesAndBecomeLeader(List<String> handshake, String... writes)
+      throws IOException {
     Duration minute = Duration.ofMinutes(1);
     startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
-    client.call(REDIS_PY_HANDSHAKE);
+    client.callAll(handshake.toArray(String[]::new));
     assertThat(listCodes(client.callAll(writes))).containsOnly("-NOTAPPLIED");
     server.replica.startServing();
+  }
+
+  private void redirectWriteAndBecomeLeaderAfterPause(String... commands) throws Exception {
+    startFollower();
+    server.setLeader("orders-0-1");
+    assertThat(client.callAll(commands).getLast()).startsWith("-MOVED");
+    Thread.sleep(300);
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
+  }
+
+  private String receiveUnlessClosed() throws IOException {
+    try {
+      return client.receive();
+    } catch (EOFException _) {
+      return "closed";
+    }
   }
 
   /** Leaves a second write partly sent. */

@@ -178,6 +178,23 @@ class RoutingTest extends FrontendTestBase {
   }
 
   @Test
+  void drainAnswersTheRestOfAPipelineThatRedisPyIsSending() throws Exception {
+    startLeader();
+    client.call("CLIENT SETINFO LIB-NAME redis-py");
+    client.sendRaw("INCR b\r\nINCR");
+    assertThat(client.receive()).isEqualTo("1");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+
+    var drained = server.frontend.drain(Duration.ZERO);
+    Thread.sleep(700);
+    client.sendRaw(" b\r\n");
+
+    assertThat(client.receive()).isEqualTo(MOVED_TO_NEW_LEADER);
+    assertThat(drained).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
   void drainEndsIfAClientDoesNotReadTheReplyOfItsWrite() throws IOException {
     Duration minute = Duration.ofMinutes(1);
     startServer(

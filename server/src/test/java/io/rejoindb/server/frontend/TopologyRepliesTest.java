@@ -48,6 +48,21 @@ class TopologyRepliesTest {
   }
 
   @Test
+  void listsTheSameNodesForEachRangeOfAGroup() {
+    Topology topology = createTopology("orders", 1);
+    topology.refreshConfiguration(topology.getLayout().withAddedGroups(1));
+    topology.setOwnership(
+        SlotOwnership.createInitial(SlotSet.ALL.ranges())
+            .assignSlots(SlotSet.ofRange(5, 9), 1, new GroupId(1)));
+
+    List<Reply> entries = ((Reply.Array) new TopologyReplies(topology).getSlots()).elements();
+
+    // The first three lines have the array's length and the range.
+    assertThat(getText(entries.getLast()).lines().skip(3).toList())
+        .isEqualTo(getText(entries.getFirst()).lines().skip(3).toList());
+  }
+
+  @Test
   void listsFragmentedRangesInOrderAndGroupsWithoutSlots() {
     Topology topology = createTopology("orders", 1);
     topology.refreshConfiguration(topology.getLayout().withAddedGroups(2));

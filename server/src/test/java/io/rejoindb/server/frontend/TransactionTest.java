@@ -87,6 +87,59 @@ class TransactionTest extends FrontendTestBase {
     assertThat(client.call(command)).startsWith("-MOVED");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsInsteadOfRedirectingAQueuedCommand(boolean hasSlotMoved) throws IOException {
+    watchKeyAndLoseSlot(hasSlotMoved);
+
+    assertThat(client.callAll("MULTI", "GET b", "SET b 1", "EXEC"))
+        .containsExactly("OK", "QUEUED", "QUEUED", "nil");
+    assertThat(client.call("WATCH b")).startsWith("-MOVED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WATCH b, WATCH a", "WATCH a, WATCH b", "WATCH b, WATCH b c"})
+  void abortsIfOneOfTwoWatchesWasRefused(String firstWatch, String secondWatch) throws IOException {
+    assertThat(client.callAll(firstWatch, secondWatch)).containsOnlyOnce("OK");
+
+    assertThat(client.callAll("MULTI", "SET b 1", "EXEC", "GET b")).endsWith("nil", "nil");
+    assertThat(client.callAll("WATCH b", "MULTI", "SET b 1", "EXEC")).endsWith("[OK]");
+  }
+
+  @Test
+  void abortsIfAnEarlierWatchWasRedirectedToAnotherLeader() throws IOException {
+    client.call("CLIENT CAPA independent-writes");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+    assertThat(client.call("WATCH {b}c")).startsWith("-MOVED");
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
+
+    assertThat(client.callAll("WATCH b", "MULTI", "SET b 1", "EXEC"))
+        .containsExactly("OK", "OK", "QUEUED", "nil");
+  }
+
+  @Test
+  void redisPyCallAfterARedirectedWatchIsNotAborted() throws Exception {
+    client.call("CLIENT SETINFO LIB-NAME redis-py");
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+    assertThat(client.call("WATCH b")).startsWith("-MOVED");
+    server.setLeader("orders-0-0");
+    server.replica.startServing();
+    // This write ends the redirected pipeline, whether or not it is executed.
+    client.call("SET b 0");
+
+    assertThat(client.callAll("MULTI", "SET b 1", "EXEC")).endsWith("[OK]");
+  }
+
+  @Test
+  void redirectedWatchDoesNotAbortALaterUnwatchedTransaction() throws IOException {
+    assertThat(client.call("WATCH a")).startsWith("-MOVED");
+
+    assertThat(client.callAll("MULTI", "SET b 1", "EXEC")).endsWith("[OK]");
+  }
+
   private void watchKeyAndLoseSlot(boolean hasSlotMoved) throws IOException {
     client.call("WATCH b");
     if (hasSlotMoved) {

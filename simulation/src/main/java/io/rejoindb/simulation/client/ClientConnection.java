@@ -157,7 +157,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS) && !history.hasBlockedWrite()) {
+                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS) && !history.hasBlockedOperation()) {
                   host.checkClosedConnection();
                 }
                 close();

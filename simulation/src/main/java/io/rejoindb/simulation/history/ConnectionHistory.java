@@ -17,6 +17,9 @@ public final class ConnectionHistory {
   record Pipeline(
       int firstIndex, int firstPendingIndex, long sendEventCount, long sendTimeMillis) {}
 
+  /** Longer than the server waits for the end of a pipeline. */
+  private static final long MAX_CLOSE_DELAY_MILLIS = 1_000;
+
   final boolean hasIndependentWrites;
   private final String name;
   private final EventLoop loop;
@@ -46,19 +49,56 @@ public final class ConnectionHistory {
             >= durationMillis;
   }
 
-  /** Returns whether a write was not executed behind a refused one that it must not pass. */
-  public boolean hasBlockedWrite() {
-    List<Operation> writes = operations.stream().filter(each -> each.content.isWrite()).toList();
+  /**
+   * Returns whether an operation was not executed behind a refused write that it must not pass, and
+   * its close may still be due. That close follows the reply at once, unless the server had to send
+   * the reply early to make room for later operations.
+   */
+  public boolean hasBlockedOperation() {
+    int minIndex =
+        repliedCount == 0 ? 0 : operations.get(repliedCount - 1).pipeline.firstPendingIndex;
+    // One interval could be a pause of the server.
+    int minEarlyIndex = findIndexBeforeCloseDelay(findIndexBeforeCloseDelay(repliedCount - 1) - 1);
+    List<Operation> candidates =
+        operations.stream()
+            .filter(each ->
+                each.index >= minIndex || (each.index >= minEarlyIndex && hasSuccessor(each)))
+            .toList();
     return !hasIndependentWrites
-        && writes.stream()
-            .filter(earlier -> earlier.reply != null && !earlier.hasResult())
-            .anyMatch(refused -> writes.stream().anyMatch(later -> isBlockedBy(later, refused)));
+        && operations.stream()
+            .filter(each -> each.content.isWrite() && each.reply != null && !each.hasResult())
+            .anyMatch(
+                refused -> candidates.stream().anyMatch(later -> isBlockedBy(later, refused)));
+  }
+
+  /**
+   * Returns the oldest operation that may have been pending {@link #MAX_CLOSE_DELAY_MILLIS} before
+   * the one with {@code index} was sent.
+   */
+  private int findIndexBeforeCloseDelay(int index) {
+    if (index < 0) {
+      return 0;
+    }
+    long limitMillis = operations.get(index).pipeline.sendTimeMillis - MAX_CLOSE_DELAY_MILLIS;
+    return operations.stream()
+        .filter(each -> each.pipeline.sendTimeMillis <= limitMillis)
+        .mapToInt(each -> each.pipeline.firstPendingIndex)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether the next operation was sent before the reply of {@code operation}. */
+  private boolean hasSuccessor(Operation operation) {
+    int nextIndex = operation.index + 1;
+    return nextIndex < operations.size()
+        && operations.get(nextIndex).pipeline.firstPendingIndex < nextIndex;
   }
 
   private static boolean isBlockedBy(Operation later, Operation refused) {
     return later.index > refused.index
         && !later.hasResult()
         && later.executions.isEmpty()
+        && (later.content.isWrite() || refused.mayBeRedirected())
         && (!refused.isRedirectedToGroup() || later.keyPartition.equals(refused.keyPartition));
   }
 

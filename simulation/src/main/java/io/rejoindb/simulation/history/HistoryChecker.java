@@ -86,6 +86,7 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   public Operation addReply(ConnectionHistory connection, Reply reply) {
     Operation operation = connection.addReply(reply);
     replyChecker.checkReply(operation);
+    PipelineOrder.checkReadBehindRedirection(operation);
     if (operation.content.isWrite() && operation.hasResult()) {
       openWrites.remove(operation.content.commands().getFirst());
     }

@@ -110,6 +110,18 @@ public final class Operation {
         || isRedirectedToGroup();
   }
 
+  boolean isRedirectedWrite() {
+    return content.isWrite && getErrorCode().equals("MOVED");
+  }
+
+  /** Returns whether the reply is a redirection, or what replaces one in a transaction. */
+  boolean mayBeRedirected() {
+    return getErrorCode().equals("MOVED")
+        || isAbortedBeforeExecution
+        || getErrorCode().equals("EXECABORT")
+        || (reply instanceof Reply.SimpleError error && error.message().contains("since WATCH"));
+  }
+
   boolean isRedirectedToGroup() {
     return reply instanceof Reply.SimpleError error
         && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host());

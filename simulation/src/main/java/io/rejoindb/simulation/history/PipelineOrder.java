@@ -27,6 +27,20 @@ final class PipelineOrder {
     }
   }
 
+  /** Libraries resend only the redirected write, which would then take effect after the read. */
+  static void checkReadBehindRedirection(Operation read) {
+    if (read.content.isWrite() || !read.hasResult() || read.connection.hasIndependentWrites) {
+      return;
+    }
+    for (Operation earlier : read.connection.listPredecessors(read)) {
+      if (earlier.isRedirectedWrite()
+          && (earlier.keyPartition.equals(read.keyPartition) || !earlier.isRedirectedToGroup())) {
+        throw new Violation(
+            "PipelinesKeepTheirOrder", read + " is executed behind the redirected " + earlier);
+      }
+    }
+  }
+
   private static void checkNoHole(CommittedPath path, Operation earlier, Operation committed) {
     if (earlier.content.isWrite()
         && !earlier.connection.hasIndependentWrites

@@ -20,6 +20,11 @@ enum RequestMutation {
       "server.frontend.PipelineRefusal",
       "sequence.findUnreadRefusal(slot)",
       "null"),
+  READ_PASSES_A_REDIRECTED_WRITE(
+      "PipelinesKeepTheirOrder",
+      "server.frontend.PipelineRefusal",
+      "sequence.findUnreadRedirection(slot)",
+      "null"),
   EXECUTOR_STARTS_BEFORE_APPLY(
       "EntriesExtendTheCommittedState",
       "serving.WriteExecutor",

@@ -1,0 +1,14 @@
+# A planned restart made redis-py apply the answered writes of a long pipeline twice
+
+**Found by** an independent test of the clients: 38 to 40 of 500 increments counted twice, in each of 3 pipelines that took 7.5 s to send.
+
+**Cause.** Two seconds into the drain, the server discarded further input and closed the connection. redis-py then repeats every command for that node, also the answered ones.
+The close after 500 ms without a pause behind a refusal was the same mistake.
+
+**Fix.** The drain goes on answering a connection of redis-py that has written, until its call ends or it stalls. Behind a refusal, the server waits for that library's pause, which ends each of its calls.
+
+**What remains.** A pipeline that takes over 60 s more to send, or stalls for 500 ms between two requests, is still cut off.
+
+**Cost.** A stop takes as long as such a pipeline, up to 60 s.
+
+**Tests.** `RoutingTest.drainAnswersTheRestOfAPipelineThatRedisPyIsSending` and `PipelineRefusalTest.longPipelineOfRedisPyIsAnsweredToItsEndBehindARefusal`. The reproduction had no doubled write in 3 pipelines.
