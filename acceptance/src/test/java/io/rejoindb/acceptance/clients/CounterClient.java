@@ -35,6 +35,11 @@ record CounterClient(Increment increment, AutoCloseable resource) implements Aut
   }
 
   static CounterClient connectLettuce(List<Address> seeds) {
+    RedisClusterClient client = createLettuceClient(seeds);
+    return new CounterClient(client.connect().sync()::incr, client);
+  }
+
+  static RedisClusterClient createLettuceClient(List<Address> seeds) {
     RedisClusterClient client =
         RedisClusterClient.create(
             seeds.stream().map(seed -> RedisURI.create(seed.host(), seed.port())).toList());
@@ -46,7 +51,7 @@ record CounterClient(Increment increment, AutoCloseable resource) implements Aut
                     .adaptiveRefreshTriggersTimeout(Duration.ofMillis(100))
                     .build())
             .build());
-    return new CounterClient(client.connect().sync()::incr, client);
+    return client;
   }
 
   /** Starts a program that answers each command line on standard input with one line. */

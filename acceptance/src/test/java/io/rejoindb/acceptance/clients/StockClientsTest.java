@@ -3,6 +3,7 @@ package io.rejoindb.acceptance.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lettuce.core.RedisException;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.rejoindb.acceptance.fixture.Cli;
@@ -15,10 +16,13 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -111,6 +115,50 @@ class StockClientsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the library sends the read to a follower, and follows its ASK after the write",
+      withExceptions = AssertionError.class)
+  void redisPyPipelineKeepsItsOrderWithReplicaReads() throws Exception {
+    assertThat(callRedisPy(startStableCluster(), "get_and_delete", () -> "")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing makes the library reload its slot map",
+      withExceptions = AssertionError.class)
+  void redisPyScansAGroupThatHasGotItsFirstSlots() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    moveSlots(cluster, "8192-16383", 0);
+
+    assertThat(callRedisPy(cluster, "count_keys", () -> moveSlots(cluster, "3000-3999", 1)))
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library reroutes a waiting command without a key to its default connection",
+      withExceptions = {AssertionError.class, RedisException.class})
+  void lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    var client = clusters.closeLater(CounterClient.createLettuceClient(getAddresses(cluster)));
+    var connection = client.connect();
+    KEY_OF_EACH_GROUP.forEach(connection.sync()::incr);
+    String defaultNodeId = connection.sync().clusterMyId();
+    boolean isDefaultInFirstGroup =
+        new String(HexFormat.of().parseHex(defaultNodeId), UTF_8).startsWith("orders-0-");
+    int groupIndex = isDefaultInFirstGroup ? 1 : 0;
+    var leader = cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().get(groupIndex)));
+    var leaderConnection =
+        connection.getConnection(leader.getAddress().host(), leader.getAddress().port());
+    leaderConnection.setTimeout(Duration.ofSeconds(20));
+
+    leader.kill();
+
+    assertThat(leaderConnection.sync().keys("*"))
+        .containsExactly(KEY_OF_EACH_GROUP.get(groupIndex));
+  }
+
+  @Test
   void lettuceSeesNoErrorInRollingRestart() throws Exception {
     LocalCluster cluster = startCluster();
 
@@ -192,31 +240,61 @@ class StockClientsTest {
     }
   }
 
-  /** Returns the line that {@code leader_change.py} prints for {@code callName}. */
   private String callRedisPyAfterLeaderChange(String callName) throws Exception {
-    Stream<String> program = ClientLibrary.createPythonCommand("leader_change.py");
-    LocalCluster cluster = clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER));
+    LocalCluster cluster = startStableCluster();
     GroupId group = LAYOUT.getGroups().getFirst();
-    MemberName leader = cluster.waitForLeader(group);
     MemberName firstMember = LAYOUT.getMemberName(group, 0);
     MemberName successor =
-        leader.equals(firstMember) ? LAYOUT.getMemberName(group, 1) : firstMember;
-    String seed = cluster.getAddresses().getAddress(leader).toString();
+        cluster.waitForLeader(group).equals(firstMember)
+            ? LAYOUT.getMemberName(group, 1)
+            : firstMember;
+    return callRedisPy(
+        cluster,
+        callName,
+        () ->
+            Cli.assertSucceeds(
+                "move-leader", "--config", cluster.getConfig().getFile(), successor));
+  }
+
+  /** Returns the line that {@code call_after_change.py} prints for {@code callName}. */
+  private String callRedisPy(LocalCluster cluster, String callName, Callable<?> change)
+      throws Exception {
+    MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
+    Stream<String> arguments =
+        Stream.of(callName, cluster.getAddresses().getAddress(leader).toString());
     Process process =
-        new ProcessBuilder(Stream.concat(program, Stream.of(callName, seed)).toList())
+        new ProcessBuilder(
+                Stream.concat(ClientLibrary.createPythonCommand("call_after_change.py"), arguments)
+                    .toList())
             .redirectErrorStream(true)
             .start();
     clusters.closeLater(process::destroyForcibly);
     String firstLine = process.inputReader(UTF_8).readLine();
     if (!"ready".equals(firstLine)) {
-      throw new IOException("expected \"ready\" from leader_change.py, got " + firstLine);
+      throw new IOException("expected \"ready\" from call_after_change.py, got " + firstLine);
     }
 
-    Cli.assertSucceeds("move-leader", "--config", cluster.getConfig().getFile(), successor);
-    // Until then, the former leader forwards requests.
+    change.call();
+    // Until then, a former leader forwards requests.
     Thread.sleep(1_000);
     process.outputWriter(UTF_8).append('\n').flush();
     return process.inputReader(UTF_8).readLine();
+  }
+
+  private static String moveSlots(LocalCluster cluster, String slots, int groupNumber)
+      throws Exception {
+    return Cli.assertSucceeds(
+        "move-slots",
+        "--config",
+        cluster.getConfig().getFile(),
+        "--slots",
+        slots,
+        "--to",
+        groupNumber);
+  }
+
+  private LocalCluster startStableCluster() throws Exception {
+    return clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER));
   }
 
   private LocalCluster startCluster() throws Exception {

@@ -1,13 +1,13 @@
-"""Usage: python leader_change.py CALL HOST:PORT
+"""Usage: python call_after_change.py CALL HOST:PORT
 
 Sets the key "b" to 1 through redis-py, and prints "ready". After a line of standard input, which
-follows a leader change, it prints the result or the error of CALL: "count_keys" or "set_and_get".
+follows a change of the cluster, it prints the result or the error of the function named CALL.
 """
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from redis.cluster import RedisCluster
+from redis.cluster import LoadBalancingStrategy, RedisCluster
 
 
 def count_keys(client: RedisCluster) -> int:
@@ -26,7 +26,17 @@ def set_and_get(client: RedisCluster) -> int:
     return int(client.pipeline().set("b", 2).get(InterleavingKey("b")).execute()[1])
 
 
-call = {"count_keys": count_keys, "set_and_get": set_and_get}[sys.argv[1]]
+def get_and_delete(client: RedisCluster) -> int:
+    node = client.get_default_node()
+    strategy = LoadBalancingStrategy.RANDOM_REPLICA
+    replica_client = RedisCluster(node.host, node.port, load_balancing_strategy=strategy)
+    pipeline = replica_client.pipeline()
+    pipeline.get("b")
+    pipeline.delete("b")
+    return int(pipeline.execute()[0] or 0)
+
+
+call = {each.__name__: each for each in (count_keys, set_and_get, get_and_delete)}[sys.argv[1]]
 host, port = sys.argv[2].split(":")
 cluster_client = RedisCluster(host, int(port), reinitialize_steps=0)
 cluster_client.set("b", 1)
