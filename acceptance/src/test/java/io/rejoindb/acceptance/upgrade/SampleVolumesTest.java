@@ -6,6 +6,7 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.StoreDirectories;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.client.RejoinClient;
@@ -203,5 +204,7 @@ class SampleVolumesTest {
       assertThat(digests.members().stream().map(member -> member.report().detail()).distinct())
           .hasSize(1);
     }
+    SlotClaims.checkCoverage(cluster.getAdmin())
+        .ifPresent(coverage -> assertThat(SlotClaims.describeProblems(coverage)).isEmpty());
   }
 }
