@@ -28,4 +28,6 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | Any second can be restored | Entries that no archiver copied before the log dropped them exist nowhere. Keeping them without a limit would let a stopped archiver fill every disk. Such a time is refused. |
 | The guarantees hold during an upgrade from 0.1.0 | A process of a released build cannot be changed. |
 
+A [second reading](changed-fault-tests.md#arguments) found that the rows on handovers, volumes and restores are partly choices, and that a stalled pipeline of redis-py can still pass a refusal.
+
 A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](../docs/performance.md).

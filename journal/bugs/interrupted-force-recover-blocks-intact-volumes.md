@@ -17,3 +17,4 @@ followers that copy the log before the first commit, a restarted volume, and `RJ
 
 **A weaker check.** After a forced recovery, the simulated operator now also empties volumes of related histories while a member reports `OTHER_HISTORY`. Two second readers found that random seeds therefore
 cannot notice a needless obstacle of that kind. The scenarios of abandoned recoveries still can.
+The rule has since been [narrowed](../changed-fault-tests.md): a volume of a replaced history is emptied only beyond the fault bound.

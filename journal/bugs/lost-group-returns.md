@@ -8,7 +8,7 @@
 
 **Fix.** `DisputeMonitor` holds the requests for slots that gossip gives to another owner with a higher epoch, or that another group reports as its own. It commits nothing, because the view of a lost group never expires, and both groups keep their rows. `claim-slots --resolve-disputes` ends the dispute, and `status --check` fails for slots with no owner or two.
 
-**Open, without a possible fix: a returning group that reaches no other group still serves.** Compare two runs. In the first, group 1 stops, is given up, and restarts behind a partition. In the second, all groups stop and only group 1 restarts.
+**Open, without a fix while groups start independently: a returning group that reaches no other group still serves.** Compare two runs. In the first, group 1 stops, is given up, and restarts behind a partition. In the second, all groups stop and only group 1 restarts.
 Its volumes, its files and the messages that it gets are the same in both, since the claim could not write to its machines. It must serve in the second, because a group needs only its own members to recover. So it serves in the first.
 
 These were considered. A wait for other groups with a timeout only delays the wrong answer. Without a timeout, or with a lease from the other groups, no group serves while the others are down, in every cluster.

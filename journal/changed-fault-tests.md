@@ -1,0 +1,43 @@
+# Changed fault tests, and arguments that no fix exists
+
+A second reader who did not write the changes read the edits to existing tests, checkers and fault generators since 34b361cc, and for the rows marked * those since ad7e6fde.
+The verdicts come from reading, unless a row names a run. New tests, and new cases in old files, were not judged.
+
+## Tests
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `RollingUpgradeTest`\*, `EarlierBuildTest`, `SampleVolumesTest` | A cluster with an earlier build compares digests instead of running `verify`, which cannot confirm that build's files | Was weaker: the check of the slots' owners was lost. It is restored, and the three pass. |
+| `WitnessTest`\*, `RollbackTest`\*, `EpisodeRunTest`\*, `audit/`\* | The old cases set `trust_witness`, and further ones use the default | As strict. By default, `WitnessTest` has no case with 700 ms between the kills. |
+| `ClientRecoveryTest`, `RecoveringClients`\*, `increment.js`\*, `increment.py`\*, `GrowthTest`, `StockClientsTest` | The manual's client timeouts grew | As strict: `ClientRecoveryTest` runs the old and the new ones, and the other two tests the old. |
+| `ForceRecoverTest`\*, `AbandonedForceRecoverTest` | They name stopped members with `--lost-member`, as the command now requires | As strict |
+| `DiskQuotaTest`, `SpaceShortageTest` | No exit is tolerated. A real flush at the quota replaces an expected failure with an injected exception. | Stricter |
+| `PointInTimeRestoreTest`\*, `SlotRecoveryTest`, `CommandCostTest`, `TimelineTest`, `ChangeOutputTest` | They expect a new result: a restored key, retained rows, a used token, a refused mark, a later cursor | As strict: each asserts the exact result. |
+| `UncommittedVersionsTest` | A later expiry, since a repeat now runs ahead of the clock | As strict: both cases failed in a run without the two limits on versions. |
+| `PipelineRefusalTest` | The expected failure for a connection that stays open became a passing test for redis-py | Narrower. Other clients are [still disconnected](bugs/redis-py-asyncio-doubles-when-slot-returns.md), which the tests now assert. |
+| `SharedNameTest`, `ConsensusNetworkTest` | The address check completes before the fault. One case waits for a logged refusal instead of a timeout. | As strict for the old faults |
+| `KubernetesManifestsTest`, `VerifyFilesTest`, `ResourceLimitsTest`, `TopologyRepliesTest` | Former expected failures assert the chosen fix: an idle witness, a scrub each second, a refusal, a probe | Fit for those fixes. Slow requests keep an expected failure. |
+| `ServerProcessTest`, `LongWriteTest`, `MoveStarvationTest`, `MoveHostTest`, `FeedStarterTest`, `RestoreCompletenessTest`, both `ForcedRecoveryTest`s, `ReadmittedTwinTest`, `BlobGarbageTest`, `SlotMoveTest`, `SlotOwnerTest` | Expected failures now pass | The same or stronger assertions |
+| `FollowerLagTest`\*, `PipelinedWriters`, `EntryLoss`\*, `TransactionTest`, `WriteStallTest`, `RequestMutation`, `MutationTest` | Extracted helpers, added checks, moved anchors | As strict |
+| `Checkers`\*, `SlotsHaveOneOwner`\*, `Operation`, `PipelineOrder` | New checks, and a scope without any, which only `DivergedVolumeTest` uses | Stricter |
+| `FaultBound`\* | An untrusted witness is no damage. Inherited entries of a forced history repair no member. | The first is stricter. The second lets more runs count as beyond the bound, and rightly: such an entry says nothing about the member's present volume. |
+| `CompoundFaults`\* | An abandoned recovery comes before or after the three forced ones, not instead of them | As strict as ad7e6fde again |
+| `Operator` | It empties a volume of a replaced history only beyond the fault bound, and repeats `force-recover` after a verification | Stricter than 34b361cc. Weaker than ad7e6fde, since it also empties abandoned histories, which then never occurred. |
+| `ConnectionHistory`, `ClientConnection` | The 450 ms rule of ad7e6fde is back. An operation that was blocked behind a refusal also excuses a close, for a limited time. | Stricter than 34b361cc. Weaker than ad7e6fde by the closes that [prevent holes](bugs/pipeline-hole.md), and by up to two intervals of 1 s. |
+
+## Arguments
+
+| Argument | Verdict | Not considered there |
+| --- | --- | --- |
+| [Copies of a group](bugs/copies-of-a-group-serve.md), behind a partition or rolled back | Sound for one group on block-level copies. With several groups it is a choice, as the page says. | A copy by `cp` or `rsync` has other inode numbers and birth times. A volume that recorded them could count as damaged, so that the recovery waits for the witness and the other groups. |
+| The same page, a false `declare-lost` with a clone | Sound within its stated limits. The command already refuses a member that it reaches. | |
+| [An intact volume that is attached nowhere](bugs/detached-intact-volume.md) | Sound for one group | With several groups, the last 6 s could be closed by acknowledging a write only after another group has stored its position. Every write would then depend on a second group. |
+| [Resent requests](bugs/resent-requests-on-a-new-connection.md) and [lost watches](bugs/redis-py-watch-loses-updates.md) | Sound for the server alone | |
+| [A group that was given up](bugs/lost-group-returns.md) | Sound only while a group must start without the others. That is a choice, and a recovery with a damaged member already waits for them. | A Java client that has seen the claim could refuse the older owner, if it were told the slots' epochs. |
+| [Conflicting promises](promise-conflicts.md): a reply to every write in a handover | Sound only if no leader appears in time | The former leader could attach a token to a forwarded write, and resend it to the next leader. |
+| The same page, a rejoin on any volume | Sound only if the volume is full | The other member's data could stay beside the new data. The conflict is with the promise that a refused volume stays byte-identical. |
+| The same page, a restore of any second | A choice | A group could refuse writes while its log is unarchived. |
+| The same page, the other seven rows of its second table | Sound, the first two within the limits above | |
+| The same page, "a refused write stops those behind it" | One exception is left | A [stalled pipeline of redis-py](bugs/redis-py-asyncio-doubles-when-slot-returns.md) can get a hole. |
+
+None of the fixes in the last column was tried.
