@@ -6,7 +6,6 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -31,10 +30,8 @@ final class RemoveGroupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
-    GroupRemover.removeGroup(client, group, report.createPoller(MoveOptions.LEADER_TIMEOUT));
     List<MemberName> names =
-        new ArrayList<>(client.getConfig().getLayout().getProcesses(List.of(group)));
-    names.removeAll(client.getConfig().readCurrentLayout().getAllProcesses());
+        GroupRemover.removeGroup(client, group, report.createPoller(MoveOptions.LEADER_TIMEOUT));
     report.printReport(
         new Result(group, names),
         "Removed group %s. Copy %s to every machine, and stop %s."

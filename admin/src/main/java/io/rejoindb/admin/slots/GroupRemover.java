@@ -5,6 +5,8 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.GroupBatch;
@@ -12,16 +14,20 @@ import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** {@code remove-group}: takes a group that owns nothing out of the configuration. */
 public final class GroupRemover {
   private GroupRemover() {}
 
-  public static void removeGroup(AdminClient client, GroupId group, Poller poller)
+  /** Removes {@code group}, and returns the processes that no longer have a group. */
+  public static List<MemberName> removeGroup(AdminClient client, GroupId group, Poller poller)
       throws IOException {
     ClusterConfig config = client.getConfig();
     OwnershipSurvey survey =
@@ -53,6 +59,7 @@ public final class GroupRemover {
               + missingOwner.get()
               + "; if their group is gone for good, see claim-slots");
     }
+    List<MemberName> names = listProcesses(client.observeGroup(group));
     if (survey.hasLeader(group)) {
       // The retirement cannot be undone.
       TextFiles.checkReplaceable(config.getGroupChangesFile());
@@ -74,6 +81,20 @@ public final class GroupRemover {
               .formatted(group, config.getGroupChangesFile(), e),
           e);
     }
+    List<MemberName> remainingNames = config.readCurrentLayout().getAllProcesses();
+    return names.stream().filter(name -> !remainingNames.contains(name)).toList();
+  }
+
+  /** Only a membership shows which names {@code replace-member} has retired. Some may still run. */
+  private static List<MemberName> listProcesses(GroupView view) {
+    boolean hasMembership = view.findMembership().isPresent();
+    return Stream.concat(
+            view.getSeats().stream().map(Seat::name),
+            view.observations().stream()
+                .filter(observation -> !hasMembership || observation.status() != null)
+                .map(Observation::name))
+        .distinct()
+        .toList();
   }
 
   /**

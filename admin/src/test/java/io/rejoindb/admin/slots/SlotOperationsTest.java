@@ -8,6 +8,7 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.admin.operation.MemberReplacer;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Json;
@@ -27,6 +28,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -225,6 +227,20 @@ class SlotOperationsTest {
     setSourceOwnership(source.slots.ownership().assignSlots(lostSlots, 1, null));
     GroupRemover.removeGroup(cluster.client, TARGET, createPoller());
     assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+  }
+
+  @Test
+  void listsTheSuccessorOfAReplacedMemberOfARemovedGroup() throws IOException {
+    emptyTarget();
+    MemberName oldName = new MemberName("orders-1-2");
+    MemberName newName = new MemberName("orders-1-7");
+    cluster.startUnlistedProcess(newName);
+    new MemberReplacer(cluster.client).replaceMember(oldName, newName, createPoller());
+    cluster.stopProcess(oldName.value());
+
+    assertThat(GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .contains(new MemberName("orders-1-0"), newName)
+        .doesNotContain(oldName);
   }
 
   @Test
