@@ -253,7 +253,14 @@ public final class FakeCluster implements ProcessGateway {
 
   @Override
   public List<RecentEvents.Event> fetchEvents(MemberName name, Address address) {
-    return events.stream().filter(event -> event.member().equals(name)).toList();
+    // Only a leader logs a replacement.
+    return events.stream()
+        .filter(event ->
+            name.equals(
+                event.kind().equals("MEMBER_REPLACED")
+                    ? leaders.get(event.group())
+                    : event.member()))
+        .toList();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.rejoindb.admin.operation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
@@ -12,9 +14,11 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.List;
 import java.util.Set;
 
@@ -46,7 +50,9 @@ public final class MemberReplacer {
       } else if (hasOldSeat) {
         hadOldSeat = true;
         poller.waitFor(requestReplacement(view, oldName, newName, poller));
-      } else if (!hadOldSeat && !mayHaveReplaced(view, oldName, newName)) {
+      } else if (!hadOldSeat
+          && !mayHaveReplaced(view, oldName, newName)
+          && !hasLoggedReplacement(view, oldName, newName)) {
         throw new AdminException(
             "%s is not a member, and %s is a member already, but nothing shows that it has replaced %1$s"
                 .formatted(oldName, newName));
@@ -75,6 +81,22 @@ public final class MemberReplacer {
         ? initialNames.indexOf(oldName) == seatIndex
         : initialNames.indexOf(newName) != seatIndex
             && view.getObservation(oldName).address() != null;
+  }
+
+  /** Returns whether the leader of that time still has the replacement among its recent events. */
+  private boolean hasLoggedReplacement(GroupView view, MemberName oldName, MemberName newName) {
+    return view.findDataObservations(observation -> observation.status() != null).stream()
+        .flatMap(process ->
+            client
+                .getGateway()
+                .fetchEvents(process.name(), requireNonNull(process.address()))
+                .stream())
+        .anyMatch(event ->
+            event.kind().equals(ReplicaEvent.Kind.MEMBER_REPLACED.name())
+                && event.member().equals(oldName)
+                && event
+                    .detail()
+                    .endsWith("becomes " + Seat.createAbsent(newName, MemberKind.DATA)));
   }
 
   /**
