@@ -10,8 +10,11 @@ The intact member set its data aside for the forced history. The copy then found
 **Fix.** The first request starts a verification of the store and the log, and is rejected. The command repeats it, as it does while a log is copied, and a request within a minute of a success starts the history.
 A corrupt source sets its data aside, and the command takes the next best log. Starting the history when the verification ends was rejected: the operator may have interrupted the command long before.
 
+**A first version rejected any corrupt file.** An independent test of it showed that a sole survivor then gave up its data for a segment that its store had flushed, or for a blob file although its log began at index 1.
+Such a segment is now dropped, and such a log is kept from compaction and copied. A member with the same log is preferred to the latter, because the corrupt store may fail during the copy.
+
 **Other paths.** A snapshot and a copied log are verified in the staging directory before they replace anything. A member that deletes its store to make room for a snapshot does so only while a majority holds all that it has committed.
 
 **Cost.** A forced recovery reads the source's volume once more, and needs room for a flush. Entries that only the corrupt source had are not in the new history; they stay in its `set-aside-1`.
 
-**Test.** `CorruptRecoverySourceTest`.
+**Tests.** `CorruptRecoverySourceTest` and `RecoverySourceTest`.

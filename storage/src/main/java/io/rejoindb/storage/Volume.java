@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
  * An {@link ImageUnavailableException} ends only the transfer. Any other failure is fatal.
  */
 public final class Volume implements ImageProvider, Closeable {
+  private static final String RECOVERY_PIN = "recovery";
+
   private final Disk disk;
   private final VolumeRoot root;
   private final StateStore.Factory stores;
@@ -301,6 +303,44 @@ public final class Volume implements ImageProvider, Closeable {
   public void verifyFiles(BooleanSupplier isCancelled) throws IOException {
     var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
     data.log().verifySegments(isCancelled);
+  }
+
+  /**
+   * Verifies that an empty member can copy all entries from this volume. It drops corrupt segments
+   * that an intact store has flushed, and keeps a whole log in place of a corrupt store. It may run
+   * on any thread, and {@link #runMaintenance} then reports the log's base.
+   *
+   * @param requiresStore whether a corrupt store fails it even beside a whole log
+   */
+  public void verifyForRecovery(boolean requiresStore, BooleanSupplier isCancelled)
+      throws IOException {
+    Log log = data.log();
+    boolean isStoreIntact = true;
+    // The checkpoint's flush would let maintenance compact the log.
+    retention.pin(RECOVERY_PIN, LogIndex.ZERO);
+    try {
+      var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
+    } catch (CorruptDataException corrupt) {
+      if (requiresStore || log.getRange().base().index().isAfter(LogIndex.ZERO)) {
+        throw corrupt;
+      }
+      isStoreIntact = false;
+    } finally {
+      if (isStoreIntact) {
+        retention.unpin(RECOVERY_PIN);
+      }
+    }
+    try {
+      log.verifySegments(isCancelled);
+    } catch (CorruptDataException corrupt) {
+      if (!isStoreIntact) {
+        throw corrupt;
+      }
+      try (Closeable _ = lockOpenData(dataLock.readLock())) {
+        data.log().compact(data.store().getFlushedIndex(), 0);
+      }
+      log.verifySegments(isCancelled);
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ final class EntryListStore implements StateStore {
   static final class Factory implements StateStore.Factory {
     EntryListStore current;
     boolean isDiskFull;
+    boolean isCorrupt;
     GroupFormat entryFormat = GroupFormat.INITIAL;
 
     @Override
@@ -43,6 +44,9 @@ final class EntryListStore implements StateStore {
 
     @Override
     public AppliedState verify(Disk disk, String directory) throws IOException {
+      if (isCorrupt) {
+        throw new CorruptDataException(directory);
+      }
       return new EntryListStore(disk, directory).getAppliedState();
     }
   }

@@ -58,10 +58,13 @@ public interface ReplicaStorage {
   }
 
   /**
-   * Verifies the state machine and the log as they are on the disk. The result is false if that was
-   * not possible, as on a full disk. Corruption stops the core, as in any other read.
+   * Verifies that an empty member can copy all entries from the files on the disk. The result is
+   * false if that was not possible, as on a full disk. Corruption that prevents the copy stops the
+   * core, as in any other read.
+   *
+   * @param requiresStore whether a corrupt state machine counts even beside a whole log
    */
-  void verifyFiles(Consumer<Boolean> onFinished);
+  void verifyFiles(boolean requiresStore, Consumer<Boolean> onFinished);
 
   /** Tells the next fetch that the entries up to {@code commitIndex} are committed and durable. */
   default void markCommitted(LogIndex commitIndex) {}

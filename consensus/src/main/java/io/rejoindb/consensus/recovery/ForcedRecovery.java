@@ -159,7 +159,8 @@ public final class ForcedRecovery {
     }
     // The next request continues, so that an interrupted command starts nothing later.
     if (!sourceVerification.consumeResult()) {
-      return RequestResult.reject(state.getName() + " is " + sourceVerification.startIfIdle());
+      return RequestResult.reject(
+          state.getName() + " is " + sourceVerification.startIfIdle(evidence));
     }
     parentHistory = evidence.getHistory();
     witnessDelayTimer.start(timing.witnessDelay());

@@ -1,6 +1,8 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import java.time.Duration;
@@ -30,14 +32,28 @@ public final class SourceVerification {
     return isValid;
   }
 
-  /** Starts a verification unless one is running, and returns a description. */
-  String startIfIdle() {
+  /**
+   * Starts a verification unless one is running, and returns a description. A corrupt store beside
+   * a whole log can still fail during the copy, so it passes only if no other member has that log.
+   */
+  String startIfIdle(Evidence evidence) {
     if (!isRunning) {
       isRunning = true;
-      storage.verifyFiles(this::onFinished);
+      storage.verifyFiles(hasOtherHolder(evidence), this::onFinished);
     }
     return "verifying its store and log"
         + (wasIncomplete ? "; the last attempt was incomplete, so check its free space" : "");
+  }
+
+  private static boolean hasOtherHolder(Evidence evidence) {
+    PeerTable.PeerReport own = evidence.getOwn();
+    return evidence
+        .findBestLog(other ->
+            !other.equals(own)
+                && other.report().kind() == MemberKind.DATA
+                && other.report().representsMember()
+                && other.report().lastPosition().equals(own.report().lastPosition()))
+        .isPresent();
   }
 
   private void onFinished(boolean isComplete) {

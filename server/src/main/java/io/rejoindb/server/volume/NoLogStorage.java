@@ -33,7 +33,7 @@ public abstract class NoLogStorage implements ReplicaStorage {
   }
 
   @Override
-  public void verifyFiles(Consumer<Boolean> onFinished) {
+  public void verifyFiles(boolean requiresStore, Consumer<Boolean> onFinished) {
     throw createFailure("verifyFiles");
   }
 

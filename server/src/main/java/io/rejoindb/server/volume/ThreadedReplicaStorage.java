@@ -167,8 +167,13 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
-  public void verifyFiles(Consumer<Boolean> onFinished) {
-    verifier.startVerification(onFinished);
+  public void verifyFiles(boolean requiresStore, Consumer<Boolean> onFinished) {
+    verifier.startVerification(
+        requiresStore,
+        isComplete -> {
+          scheduleMaintenance();
+          onFinished.accept(isComplete);
+        });
   }
 
   @Override

@@ -36,15 +36,17 @@ public final class VolumeVerifier {
       latestResult =
           supervisor.isStopped()
               ? CompletableFuture.completedFuture(false)
-              : CompletableFuture.supplyAsync(this::readFiles, executor);
+              : CompletableFuture.supplyAsync(
+                  () -> readFiles(() -> volume.verifyFiles(supervisor::isStopped)), executor);
     }
     return latestResult;
   }
 
-  /** Starts a verification, and passes its result to {@code onFinished} on the core's thread. */
-  void startVerification(Consumer<Boolean> onFinished) {
+  /** Starts {@link Volume#verifyForRecovery}. {@code onFinished} runs on the core's thread. */
+  void startVerification(boolean requiresStore, Consumer<Boolean> onFinished) {
     executor.execute(() -> {
-      boolean isComplete = readFiles();
+      boolean isComplete =
+          readFiles(() -> volume.verifyForRecovery(requiresStore, supervisor::isStopped));
       supervisor.deliver(() -> onFinished.accept(isComplete));
     });
   }
@@ -54,10 +56,10 @@ public final class VolumeVerifier {
     executor.close();
   }
 
-  private boolean readFiles() {
+  private boolean readFiles(StorageSupervisor.Operation verification) {
     try {
       if (!supervisor.isStopped()) {
-        volume.verifyFiles(supervisor::isStopped);
+        verification.run();
       }
     } catch (DiskFullException | ImageUnavailableException _) {
       return false;

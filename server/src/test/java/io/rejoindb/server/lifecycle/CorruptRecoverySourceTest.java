@@ -52,12 +52,15 @@ class CorruptRecoverySourceTest {
     assertThat(cluster.execute("SET later write")).isEqualTo("+OK");
     cluster.getRun("t-0-0").stop(); // Flushes its store.
     cluster.abortAll();
-    damageBlobFile(cluster.getVolume("t-0-0"));
     for (String name : List.of("t-0-2", "t-0-3", "t-0-4")) {
       ServerProcessTest.replaceByEmptyDirectory(cluster.getVolume(name));
     }
     cluster.startAll();
     cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+    Path data = cluster.getVolume("t-0-0").resolve("data-1");
+    damageFiles(data.resolve("store"), "*.blob", RocksStateStore.MIN_BLOB_BYTES);
+    // Stands for a compaction: an intact log from index 1 would replace the store.
+    damageFiles(data.resolve("log"), "*.log", 10);
 
     List<ForcedRecovery.Outcome> outcomes =
         new ForcedRecovery(cluster.getAdmin(), Set.of())
@@ -69,14 +72,16 @@ class CorruptRecoverySourceTest {
     assertThat(cluster.execute("GET order")).isEqualTo(BLOB_VALUE);
   }
 
-  private static void damageBlobFile(Path volume) throws IOException {
-    try (DirectoryStream<Path> files =
-            Files.newDirectoryStream(volume.resolve("data-1/store"), "*.blob");
-        RandomAccessFile file = new RandomAccessFile(files.iterator().next().toFile(), "rwd")) {
-      file.seek(file.length() / 2);
-      int original = file.read();
-      file.seek(file.length() / 2);
-      file.write(~original);
+  private static void damageFiles(Path parent, String glob, long offset) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(parent, glob)) {
+      for (Path path : paths) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd")) {
+          file.seek(offset);
+          int original = file.read();
+          file.seek(offset);
+          file.write(~original);
+        }
+      }
     }
   }
 }

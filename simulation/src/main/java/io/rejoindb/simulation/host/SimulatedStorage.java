@@ -220,10 +220,10 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   @Override
-  public void verifyFiles(Consumer<Boolean> onFinished) {
+  public void verifyFiles(boolean requiresStore, Consumer<Boolean> onFinished) {
     verifying = true;
     background.submit(() -> {
-      boolean isComplete = tryVerifyFiles();
+      boolean isComplete = tryVerifyFiles(requiresStore);
       core.deliver(_ -> {
         verifying = false;
         onFinished.accept(isComplete);
@@ -231,9 +231,9 @@ public final class SimulatedStorage implements ReplicaStorage {
     });
   }
 
-  private boolean tryVerifyFiles() throws IOException {
+  private boolean tryVerifyFiles(boolean requiresStore) throws IOException {
     try {
-      getVolume().verifyFiles(() -> false);
+      getVolume().verifyForRecovery(requiresStore, () -> false);
       return true;
     } catch (DiskFullException | ImageUnavailableException _) {
       return false;

@@ -1,0 +1,100 @@
+package io.rejoindb.storage;
+
+import static io.rejoindb.storage.Fixtures.createEntries;
+import static io.rejoindb.storage.Fixtures.createOwner;
+import static io.rejoindb.storage.Fixtures.flipBit;
+import static io.rejoindb.storage.Fixtures.listSorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.storage.disk.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store and the log of a forced recovery's source overlap, so one may replace the other. */
+class RecoverySourceTest {
+  private static final List<LogEntry> ENTRIES = createEntries(1, 1, 30, 100);
+
+  @TempDir Path directory;
+  private TestVolume subject;
+
+  @BeforeEach
+  void fillSeveralSegments() throws IOException {
+    subject = new TestVolume(directory, createOwner(0, 1));
+    subject.joinHistory();
+    for (LogEntry entry : ENTRIES) {
+      subject.volume.appendEntries(List.of(entry));
+    }
+    subject.volume.applyEntries(ENTRIES);
+  }
+
+  @AfterEach
+  void closeVolume() throws IOException {
+    subject.close();
+  }
+
+  @Test
+  void dropsACorruptSegmentThatTheStoreHasFlushed() throws IOException {
+    subject.stores.current.requestFlush();
+    damageFirstSegment();
+
+    subject.volume.verifyForRecovery(false, () -> false);
+
+    assertThat(subject.readFrom(1)).isEmpty();
+    assertThat(subject.readFrom(ENTRIES.size())).containsExactly(ENTRIES.getLast());
+  }
+
+  @Test
+  void rejectsACorruptSegmentThatTheStoreHasNotFlushed() throws IOException {
+    damageFirstSegment();
+
+    assertCorrupt(false);
+  }
+
+  @Test
+  void keepsTheWholeLogInPlaceOfACorruptStore() throws IOException {
+    subject.stores.current.requestFlush();
+    subject.stores.isCorrupt = true;
+
+    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.runMaintenance();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  @Test
+  void rejectsACorruptStoreIfAnotherMemberHasTheSameLog() {
+    subject.stores.isCorrupt = true;
+
+    assertCorrupt(true);
+  }
+
+  @Test
+  void rejectsACorruptStoreIfTheLogIsCompacted() throws IOException {
+    subject.stores.current.requestFlush();
+    subject.volume.runMaintenance();
+    subject.stores.isCorrupt = true;
+
+    assertCorrupt(false);
+  }
+
+  private void assertCorrupt(boolean requiresStore) {
+    assertThatThrownBy(() -> subject.volume.verifyForRecovery(requiresStore, () -> false))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  private void damageFirstSegment() throws IOException {
+    flipBit(
+        listSorted(directory.resolve("data-1/log")).stream()
+            .filter(path -> path.toString().endsWith(".log"))
+            .findFirst()
+            .orElseThrow(),
+        10);
+  }
+}
