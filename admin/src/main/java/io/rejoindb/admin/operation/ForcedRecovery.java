@@ -30,6 +30,9 @@ public final class ForcedRecovery {
   /** What was done to one group, in a sentence or two. */
   public record Outcome(GroupId group, String detail) {}
 
+  /** A request that a replica has accepted, and the outcome if its history comes to serve. */
+  private record AcceptedRequest(int firstNewEpoch, String detail) {}
+
   private final AdminClient client;
   private final Set<MemberName> lostMembers;
 
@@ -93,6 +96,7 @@ public final class ForcedRecovery {
   private String recoverGroup(GroupId group, List<GroupId> groups, Poller poller) {
     DonorWait donorWait = new DonorWait(group, lostMembers);
     Set<MemberName> addedMembers = new TreeSet<>();
+    AcceptedRequest accepted = null;
     while (true) {
       List<GroupView> otherGroups = client.observeOtherGroups(group);
       addedMembers.addAll(client.fetchAddedMembers(otherGroups));
@@ -111,7 +115,16 @@ public final class ForcedRecovery {
         if (view.findLeader().isEmpty()) {
           client.waitUntil(List.of(group), GroupStatus::hasLeader, poller);
         }
-        return "Group " + group + " is available; nothing was changed.";
+        // A source that restarts can show its old history before the new one gets a leader.
+        GroupView.Responder leader =
+            view.findLeader().or(() -> client.observeGroup(group).findLeader()).orElse(null);
+        if (accepted != null && leader == null) {
+          poller.waitFor("a leader of group " + group);
+          continue;
+        }
+        return accepted != null && leader != null && leader.getEpoch() >= accepted.firstNewEpoch
+            ? accepted.detail
+            : "Group " + group + " is available; nothing was changed.";
       }
       Optional<String> awaited =
           check
@@ -131,10 +144,16 @@ public final class ForcedRecovery {
               group,
               new AdminAction.ForceRecover(
                   /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true));
-      if (result.accepted() && waitForNewHistory(group, recipient, poller)) {
-        return "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
-                .formatted(group, source.name(), source.report().lastPosition().index())
-            + describeMissingLogs(view);
+      if (result.accepted()) {
+        accepted =
+            new AcceptedRequest(
+                recipient.getEpoch() + (recipient.report().forcing() ? 0 : 1),
+                "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
+                        .formatted(group, source.name(), source.report().lastPosition().index())
+                    + describeMissingLogs(view));
+        if (waitForNewHistory(group, recipient, accepted.firstNewEpoch, poller)) {
+          return accepted.detail;
+        }
       }
       poller.waitFor(
           recipient.name()
@@ -146,8 +165,8 @@ public final class ForcedRecovery {
   }
 
   /** Returns false if {@code source} has given up the forced recovery that it accepted. */
-  private boolean waitForNewHistory(GroupId group, GroupView.Responder source, Poller poller) {
-    int firstNewEpoch = source.getEpoch() + (source.report().forcing() ? 0 : 1);
+  private boolean waitForNewHistory(
+      GroupId group, GroupView.Responder source, int firstNewEpoch, Poller poller) {
     while (true) {
       GroupView view = client.observeGroup(group);
       if (view.findLeader().isPresent()) {

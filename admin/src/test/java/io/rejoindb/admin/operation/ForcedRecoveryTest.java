@@ -331,6 +331,33 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void reportsTheLossIfTheSourceShowsItsOldHistoryBeforeTheNewOne() {
+    wipeMembers(2, 3, 4);
+    cluster.cancelsForcedRecovery = true;
+    FakeProcess source = getMember(0);
+    AtomicInteger roundCount = new AtomicInteger();
+    cluster.onObserve =
+        name -> {
+          if (!name.equals(source.name) || cluster.sentActions.isEmpty()) {
+            return;
+          }
+          if (roundCount.incrementAndGet() == 1) {
+            cluster.setLeader(GROUP, null);
+          } else if (roundCount.get() == 2) {
+            source.history = source.history.advanceToEpoch(1, new Random(1));
+            cluster.setLeader(GROUP, source.name);
+          }
+        };
+
+    assertThat(
+            new ForcedRecovery(cluster.client, Set.of())
+                .recoverGroups(List.of(GROUP), Duration.ofMinutes(1), _ -> {})
+                .getFirst()
+                .detail())
+        .contains("serves a new history");
+  }
+
+  @Test
   void statusListsAMemberThatWaitsForALockAndDoesNotAdviseToStartIt() {
     cluster.loseQuorum(GROUP, "orders-0-2");
     getMember(2).running = true;
