@@ -18,3 +18,5 @@ Such a segment is now dropped, and such a log is kept from compaction and copied
 **Cost.** A forced recovery reads the source's volume once more, and needs room for a flush. Entries that only the corrupt source had are not in the new history; they stay in its `set-aside-1`.
 
 **Tests.** `CorruptRecoverySourceTest` and `RecoverySourceTest`.
+
+**Still open.** A sole survivor sets its data aside whenever another read finds a corrupt store before the recovery is forced, even if its log is whole. With a flipped bit in a blob file, that happened within seconds of the start in 3 of 5 runs, two of them before this fix.
