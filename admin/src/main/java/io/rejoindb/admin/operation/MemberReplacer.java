@@ -70,6 +70,13 @@ public final class MemberReplacer {
    * membership keeps the order of its seats, but not their former names.
    */
   private static boolean mayHaveReplaced(GroupView view, MemberName oldName, MemberName newName) {
+    // A process on an empty volume waits for a seat, so the names are probably swapped.
+    if (view.getObservation(oldName)
+        .findCore(view.group())
+        .filter(core -> core.report().history() == null)
+        .isPresent()) {
+      return false;
+    }
     List<MemberName> initialNames = view.layout().getMembers(view.group());
     int seatIndex =
         view.getSeats().stream()

@@ -86,6 +86,20 @@ class MemberReplacerTest {
   }
 
   @Test
+  void refusesSwappedNamesIfTheMemberIsAnEarlierReplacement() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 2);
+    MemberName nextName = new MemberName("orders-0-6");
+    cluster.startUnlistedProcess(NEW_NAME);
+    MemberReplacer replacer = new MemberReplacer(cluster.client);
+    Poller poller = FakeCluster.createPoller(Duration.ofSeconds(20));
+    replacer.replaceMember(OLD_NAME, NEW_NAME, poller);
+    cluster.startUnlistedProcess(nextName);
+
+    assertThatThrownBy(() -> replacer.replaceMember(nextName, NEW_NAME, poller))
+        .hasMessageContaining("orders-0-6 is not a member");
+  }
+
+  @Test
   void observesAnAbsentSeatThroughTheAddressTemplate() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     FakeProcess replacement = cluster.startUnlistedProcess(NEW_NAME);
