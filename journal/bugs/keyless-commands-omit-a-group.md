@@ -1,18 +1,22 @@
-# `KEYS`, `SCAN` and `FLUSHALL` of a stock library can omit a group without an error
+# `KEYS`, `SCAN` and `FLUSHALL` of redis-py omit a group that has got its first slots
 
 **Found by** an independent test of the clients.
 
-**How it shows.**
-- A redis-py client that existed before `add-groups` and a move counted 98 of 200 keys, and its `flushall()` left 102.
-- Just after a leader's kill, Lettuce with a timeout of 10 s counted about half of the keys, or flushed only one of two groups, in 5 of 8 calls.
+**How it shows.** A client that existed before `add-groups` and a move counted 98 of 200 keys without an error, and its `flushall()` left 102.
 
-**Cause.** A command without a key does not say for which group it is, and a leader executes it for its own. redis-py reloads its slot map only after an error.
-Lettuce reroutes the commands that wait for a node which `CLUSTER NODES` omits, and sends those without a key to its default connection, in any group.
+**Cause.** redis-py reloads its slot map only after an error. A command without a key does not say which groups the client knows, and a leader executes it for its own.
 
-**Open.** No fix was built. These were considered:
-- Closing redis-py's connections that precede a move would make it reload. But it opens new connections from the old map too, and a close makes its asyncio client [repeat writes](redis-py-asyncio-doubles-when-slot-returns.md).
-- Listing a dead leader in `CLUSTER NODES` would end Lettuce's rerouting. Every command that waits for that leader would then fail by its timeout, 60 s by default, and `StockClientsTest.lettuceLeavesALeaderThatDoesNotReturn` would fail.
+**Open.** An attempt answered such a command with one `MOVED` for each group that had got its first slots since the connection's first data command. Three clients then scanned three times:
 
-**How to avoid it.** In redis-py, use a new client for the call. In Lettuce, keep the command timeout below 2 s, or use a plain connection to each primary.
+| Client | Without the attempt | With it |
+| --- | --- | --- |
+| Had a connection from before the move | 98, 98, 98 | An exception, 200, 200 |
+| Opened its connection from the old map after the move | 98, 98, 98 | 98, 98, 98 |
+| Had already learned of the group | 200, 200, 200 | An exception, 200, 200 |
 
-**Tests.** `StockClientsTest.redisPyScansAGroupThatHasGotItsFirstSlots` and `lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup`, expected to fail.
+It was undone: it fails correct clients, once for each pooled connection and added group, and misses new connections. On those, a client with an old map sends the same bytes as one with the current map, so no fix in the server is complete.
+Closing the connection instead has the same gap, and makes the asyncio client [repeat writes](redis-py-asyncio-doubles-when-slot-returns.md).
+
+**How to avoid it.** Call `cluster.nodes_manager.initialize()` first, as the manual now does. `SCAN` and `DBSIZE` then counted 200, and `FLUSHALL` left none.
+
+**Tests.** `StockClientsTest.redisPyScansAGroupThatHasGotItsFirstSlots` is expected to fail. `ClientRoutingTest.redisPyScansAGroupThatHasGotItsFirstSlotsAfterAReload` runs the recipe.

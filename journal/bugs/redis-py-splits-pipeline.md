@@ -9,9 +9,8 @@ In each case, the library had sent the two commands on different connections.
 
 **Open; the server cannot fix it.** The new node receives a single `GET`, the same bytes as from a caller that has no write pending. Forwarding the `SET` does not help, since the `GET` can arrive before it.
 
-With replica reads, the library splits a pipeline on a healthy cluster: an independent test of the clients got `[None, 1]` for `GET k; DEL k` in 30 of 60 tries.
-The follower's `ASK` is followed after the `DEL`. The leader receives a single `DEL`, so relaying the read would only turn the wrong order into a race.
+An independent test of the clients also found an earlier value stored, in 2 pipelines in 12 leader changes, and in none with a client for each thread. With replica reads, the library [split pipelines on a healthy cluster](replica-read-sees-later-write.md) too, which is fixed.
 
-**How to avoid it.** Give each thread its own client, without replica reads, or use `RJ.TXN`.
+**How to avoid it.** Give each thread its own client, or use `RJ.TXN`.
 
-**Tests.** `StockClientsTest.redisPyPipelineKeepsItsOrderWhileAnotherThreadUpdatesTheSlotMap` and `redisPyPipelineKeepsItsOrderWithReplicaReads`, expected to fail.
+**Test.** `StockClientsTest.redisPyPipelineKeepsItsOrderWhileAnotherThreadUpdatesTheSlotMap`, expected to fail.

@@ -7,7 +7,7 @@ follows a change of the cluster, it prints the result or the error of the functi
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from redis.cluster import LoadBalancingStrategy, RedisCluster
+from redis.cluster import RedisCluster
 
 
 def count_keys(client: RedisCluster) -> int:
@@ -26,17 +26,7 @@ def set_and_get(client: RedisCluster) -> int:
     return int(client.pipeline().set("b", 2).get(InterleavingKey("b")).execute()[1])
 
 
-def get_and_delete(client: RedisCluster) -> int:
-    node = client.get_default_node()
-    strategy = LoadBalancingStrategy.RANDOM_REPLICA
-    replica_client = RedisCluster(node.host, node.port, load_balancing_strategy=strategy)
-    pipeline = replica_client.pipeline()
-    pipeline.get("b")
-    pipeline.delete("b")
-    return int(pipeline.execute()[0] or 0)
-
-
-call = {each.__name__: each for each in (count_keys, set_and_get, get_and_delete)}[sys.argv[1]]
+call = {each.__name__: each for each in (count_keys, set_and_get)}[sys.argv[1]]
 host, port = sys.argv[2].split(":")
 cluster_client = RedisCluster(host, int(port), reinitialize_steps=0)
 cluster_client.set("b", 1)

@@ -63,17 +63,20 @@ final class RecoveringClients {
   }
 
   static CounterClient connectLettuce(List<Address> seeds) {
+    RedisClusterClient client = createLettuceClient(seeds, LETTUCE_TIMEOUT);
+    return new CounterClient(client.connect().sync()::incr, client);
+  }
+
+  static RedisClusterClient createLettuceClient(List<Address> seeds, Duration timeout) {
     RedisClusterClient client =
         RedisClusterClient.create(
             LETTUCE_RESOURCES,
             seeds.stream()
                 .map(seed ->
-                    RedisURI.Builder.redis(seed.host(), seed.port())
-                        .withTimeout(LETTUCE_TIMEOUT)
-                        .build())
+                    RedisURI.Builder.redis(seed.host(), seed.port()).withTimeout(timeout).build())
                 .toList());
     client.setOptions(LETTUCE_OPTIONS);
-    return new CounterClient(client.connect().sync()::incr, client);
+    return client;
   }
 
   static CounterClient connectSpring(List<Address> seeds) {

@@ -18,7 +18,6 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -116,14 +115,6 @@ class StockClientsTest {
 
   @Test
   @ExpectedToFail(
-      value = "the library sends the read to a follower, and follows its ASK after the write",
-      withExceptions = AssertionError.class)
-  void redisPyPipelineKeepsItsOrderWithReplicaReads() throws Exception {
-    assertThat(callRedisPy(startStableCluster(), "get_and_delete", () -> "")).isEqualTo("1");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "nothing makes the library reload its slot map",
       withExceptions = AssertionError.class)
   void redisPyScansAGroupThatHasGotItsFirstSlots() throws Exception {
@@ -136,26 +127,23 @@ class StockClientsTest {
 
   @Test
   @ExpectedToFail(
-      value = "the library reroutes a waiting command without a key to its default connection",
+      value = "the library reroutes a waiting KEYS by the slot of its pattern, which group 0 owns",
       withExceptions = {AssertionError.class, RedisException.class})
-  void lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup() throws Exception {
+  @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
+  void lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup() throws Exception {
     LocalCluster cluster = startStableCluster();
     var client = clusters.closeLater(CounterClient.createLettuceClient(getAddresses(cluster)));
     var connection = client.connect();
     KEY_OF_EACH_GROUP.forEach(connection.sync()::incr);
-    String defaultNodeId = connection.sync().clusterMyId();
-    boolean isDefaultInFirstGroup =
-        new String(HexFormat.of().parseHex(defaultNodeId), UTF_8).startsWith("orders-0-");
-    int groupIndex = isDefaultInFirstGroup ? 1 : 0;
-    var leader = cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().get(groupIndex)));
+    var leader = cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getLast()));
     var leaderConnection =
         connection.getConnection(leader.getAddress().host(), leader.getAddress().port());
     leaderConnection.setTimeout(Duration.ofSeconds(20));
 
     leader.kill();
 
-    assertThat(leaderConnection.sync().keys("*"))
-        .containsExactly(KEY_OF_EACH_GROUP.get(groupIndex));
+    assertThat(leaderConnection.sync().keysLegacy("*"))
+        .containsExactly(KEY_OF_EACH_GROUP.getLast());
   }
 
   @Test

@@ -21,6 +21,7 @@ final class ClientState {
   final Transaction transaction;
   final ReadRedirects readRedirects;
   final DeliveryDelay deliveryDelay;
+  final DefaultConnectionDetector defaultConnection = new DefaultConnectionDetector(this);
 
   RespVersion version = RespVersion.RESP2;
 

@@ -12,30 +12,48 @@ final class ClusterCommands {
 
   static List<LocalCommand> createCommands() {
     return List.of(
-        createTopologyCommand("cluster|slots", TopologyReplies::getSlots),
-        createTopologyCommand("cluster|shards", TopologyReplies::getShards),
-        createTopologyCommand("cluster|nodes", TopologyReplies::getNodes),
+        createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
+        createTopologyCommand(
+            "cluster|shards", client -> client.context.topologyReplies().getShards()),
+        createTopologyCommand(
+            "cluster|nodes", client -> client.context.topologyReplies().getNodes()),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.context.topology())),
-        LocalCommand.create(
-            "cluster|myid",
-            2,
-            (client, _) -> Reply.bulk(client.context.topologyReplies().getOwnNodeId())),
+        LocalCommand.create("cluster|myid", 2, (client, _) -> executeMyId(client)),
         LocalCommand.create(
             "cluster|keyslot",
             3,
             (_, words) -> Reply.integer(HashSlots.computeSlot(words.getBytes(2)))));
   }
 
+  /**
+   * With replica reads, redis-py sends a pipeline's reads to other nodes than its writes, which
+   * loses their order. So it gets no follower to read from. Version 5.0, the first that sends its
+   * name, would ignore the repeated ranges, and keep no follower as a seed.
+   */
+  private static Reply describeSlots(ClientState client) {
+    TopologyReplies replies = client.context.topologyReplies();
+    boolean splitsPipelines =
+        client.readRedirects.isReadOnly()
+            && client.libraryName.startsWith("redis-py")
+            && !client.libraryVersion.startsWith("5.0.");
+    return splitsPipelines ? replies.getLeaderSlots() : replies.getSlots();
+  }
+
+  private static Reply executeMyId(ClientState client) {
+    client.defaultConnection.recordNodeIdRequest();
+    return Reply.bulk(client.context.topologyReplies().getOwnNodeId());
+  }
+
   /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
   private static LocalCommand createTopologyCommand(
-      String name, Function<TopologyReplies, Reply> replyGetter) {
+      String name, Function<ClientState, Reply> replyGetter) {
     return LocalCommand.create(
         name,
         2,
         (client, _) ->
             isLayoutValidated(client.context)
-                ? replyGetter.apply(client.context.topologyReplies())
+                ? replyGetter.apply(client)
                 : Reply.error(
                     "NOTAPPLIED this replica has no data and knows no leader; ask another"));
   }

@@ -156,6 +156,10 @@ final class CommandInterpreter {
     Command.KeyPositions keys = command.getKeyPositions();
     int slot =
         computeSlot(arguments, keys.first(), command.findLastKeyIndex(arguments), keys.step());
+    Reply groupError = client.defaultConnection.checkCommand(slot);
+    if (groupError != null) {
+      return rejectCommand(groupError);
+    }
     if (command.equals(FeedCommand.COMMAND)) {
       return interpretFeedCommand(arguments, slot);
     }

@@ -26,6 +26,10 @@ final class ReadRedirects {
     knownAddresses = isReadOnly ? listMemberAddresses() : List.of();
   }
 
+  boolean isReadOnly() {
+    return !knownAddresses.isEmpty();
+  }
+
   /**
    * Returns {@code moved}, or the {@code ASK} with its slot and address. A read without a key keeps
    * its error: a library that lists two members of a group as primaries would count its keys twice.

@@ -45,6 +45,8 @@ final class TopologyReplies {
   private final Topology topology;
   private final CachedReply<List<SlotsEntry>> slots =
       new CachedReply<>(TopologyReplies::createSlotsEntries, TopologyReplies::assembleSlots);
+  private final CachedReply<List<SlotsEntry>> leaderSlots =
+      new CachedReply<>(TopologyReplies::createLeaderSlotsEntries, TopologyReplies::assembleSlots);
   private final CachedReply<Reply> shards = new CachedReply<>(this::createShard, Reply::array);
   private final CachedReply<String> nodes =
       new CachedReply<>(
@@ -56,6 +58,14 @@ final class TopologyReplies {
 
   Reply getSlots() {
     return slots.getReply();
+  }
+
+  /**
+   * Like {@link #getSlots}, but each range names only its leader. A group's first range is then
+   * repeated with all members: redis-py routes by the first entry, and takes its seeds from both.
+   */
+  Reply getLeaderSlots() {
+    return leaderSlots.getReply();
   }
 
   Reply getShards() {
@@ -95,13 +105,29 @@ final class TopologyReplies {
 
   /** Every range lists all members, because ioredis identifies a group by that list. */
   private static List<SlotsEntry> createSlotsEntries(GroupState state) {
-    List<Reply> members = state.members().stream().map(TopologyReplies::describeSlotsNode).toList();
+    return createSlotsEntries(state.ranges(), state.members());
+  }
+
+  private static List<SlotsEntry> createSlotsEntries(
+      List<SlotRange> ranges, List<MemberAddress> members) {
+    List<Reply> nodes =
+        members.stream()
+            .map(TopologyReplies::describeSlotsNode)
+            .<Reply>map(Reply::preEncode)
+            .toList();
     List<SlotsEntry> entries = new ArrayList<>();
-    for (SlotRange range : state.ranges()) {
-      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), members.stream()).toList());
+    for (SlotRange range : ranges) {
+      Reply entry = Reply.array(Stream.concat(getSlotBounds(range), nodes.stream()).toList());
       entries.add(new SlotsEntry(range.first(), Reply.preEncode(entry)));
     }
     return entries;
+  }
+
+  private static List<SlotsEntry> createLeaderSlotsEntries(GroupState state) {
+    return Stream.concat(
+            createSlotsEntries(state.ranges(), state.members().subList(0, 1)).stream(),
+            createSlotsEntries(state.ranges().stream().limit(1).toList(), state.members()).stream())
+        .toList();
   }
 
   private static Reply describeSlotsNode(MemberAddress member) {

@@ -1,0 +1,22 @@
+# After a leader's kill, Lettuce's `KEYS` and `FLUSHALL` succeeded without its group
+
+**Found by** an independent test of the clients.
+
+**How it showed.** With a command timeout of 10 s, 5 of 8 calls just after the kill returned about half of the keys, or `OK` while one group kept its keys.
+
+**Cause.** `CLUSTER NODES` omits a dead former leader, so that Lettuce reroutes the commands that wait for it. Lettuce sends those without a key to its default connection, which leads to any node.
+That node's group executed the command, and the reply counted for the dead leader's group.
+
+**Fix.** Since version 6.0, Lettuce starts its default connection with `CLUSTER MYID`, and never sends a key on it. In a cluster of several groups, data commands without a key get an error on such a connection.
+The call throws, and its repetition goes to the new leader.
+
+**Rejected.** Listing the dead leader would end the rerouting, but every command that waits for it would fail by its timeout, 60 s by default.
+
+**Cost.** A command without a key that an application dispatches itself on the cluster connection, and so to an arbitrary group, is refused too.
+So is one on a Lettuce connection to a single node, if the application has sent `CLUSTER MYID` but no key there.
+
+**What remains.** `keysLegacy`, which is the `keys` of Lettuce 6, routes the pattern like a key. It is rerouted to an ordinary connection, on which it looks like any other `KEYS`. Use `SCAN`, or Lettuce 7.
+The fix also needs the library's name, which Lettuce sends unless it is turned off.
+
+**Tests.** `ClientRoutingTest.lettuceOmitsNoGroupAfterALeaderIsKilled` and `LibraryRoutingTest.refusesCommandsWithoutAKeyOnTheDefaultConnectionOfLettuce`. In the reproduction, all 8 calls threw.
+`StockClientsTest.lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup` is expected to fail.

@@ -1,0 +1,63 @@
+package io.rejoindb.server.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The replies that depend on how the client's library routes its commands. */
+class LibraryRoutingTest extends FrontendTestBase {
+  @Test
+  void refusesCommandsWithoutAKeyOnTheDefaultConnectionOfLettuce() throws IOException {
+    startLeader();
+    client.call("SET b 1");
+
+    try (RespSocket lettuce = server.connect()) {
+      lettuce.callAll("CLIENT SETINFO LIB-NAME Lettuce(spring-data-redis_v4.2.0)", "CLUSTER MYID");
+
+      assertThat(lettuce.callAll("KEYS *", "DBSIZE", "SCAN 0", "FLUSHALL"))
+          .allMatch(reply -> reply.startsWith("-ERR Lettuce's default connection"));
+      assertThat(lettuce.call("PING")).isEqualTo("PONG");
+    }
+    assertThat(client.call("GET b")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Lettuce, PING, PING", "Lettuce, GET b, CLUSTER MYID", "jedis, PING, CLUSTER MYID"})
+  void executesCommandsWithoutAKeyOnOtherConnections(
+      String libraryName, String firstCommand, String secondCommand) throws IOException {
+    startLeader();
+
+    client.callAll("CLIENT SETINFO LIB-NAME " + libraryName, firstCommand, secondCommand);
+
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redis-py, 7.4.0, READONLY, '[1, 3, 1, 3]'",
+    "redis-py, 7.4.0, READWRITE, '[3, 3]'",
+    "redis-py, 5.0.8, READONLY, '[3, 3]'",
+    "ioredis, 6.2.0, READONLY, '[3, 3]'"
+  })
+  void givesRedisPyNoFollowerToReadFrom(
+      String libraryName, String version, String modeCommand, String expectedNodeCounts)
+      throws IOException {
+    startLeader();
+    client.callAll(
+        "CLIENT SETINFO LIB-NAME " + libraryName, "CLIENT SETINFO LIB-VER " + version, modeCommand);
+
+    assertThat(fetchNodeCounts()).hasToString(expectedNodeCounts);
+  }
+
+  /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */
+  private List<Integer> fetchNodeCounts() throws IOException {
+    client.send("CLUSTER SLOTS");
+    return ((Reply.Array) client.receiveReply())
+        .elements().stream().map(entry -> ((Reply.Array) entry).elements().size() - 2).toList();
+  }
+}
