@@ -81,12 +81,15 @@ public final class Json {
   /**
    * Parses {@code text} as a {@code type}.
    *
-   * @throws IllegalArgumentException if it is not one
+   * @throws IllegalArgumentException if it is not one, or repeats a property
    */
   public static <T> T parse(String text, Class<T> type) {
-    try {
-      return requireNonNull(COMPACT.fromJson(text, type), "the text is empty");
-    } catch (RuntimeException e) {
+    try (JsonReader reader = new UniqueNameReader(text)) {
+      reader.setStrictness(Strictness.STRICT);
+      T value = requireNonNull(COMPACT.<T>fromJson(reader, type), "the text is empty");
+      var _ = reader.peek(); // Throws unless the text ends after the value.
+      return value;
+    } catch (IOException | RuntimeException e) {
       // Gson wraps the exception of a record's constructor in a plain RuntimeException.
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       String detail = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,6 +140,7 @@ final class RecordParser implements AutoCloseable {
         !isContinuation || expiryTime == previousExpiryTime,
         "an hpatch must have the expiry of its hash, " + previousExpiryTime);
     List<HashField> fields = new ArrayList<>();
+    Set<ByteBuffer> fieldNames = new HashSet<>();
     for (String property : List.of("fields", "base64_fields")) {
       for (Map.Entry<String, JsonElement> field :
           requireObject(requireNonNullElse(json.get(property), new JsonObject()), property)
@@ -147,6 +149,10 @@ final class RecordParser implements AutoCloseable {
             property.equals("fields")
                 ? field.getKey().getBytes(UTF_8)
                 : Base64.getDecoder().decode(field.getKey());
+        if (!fieldNames.add(ByteBuffer.wrap(name))) {
+          throw new IllegalArgumentException(
+              property + " repeats a field's name as " + new JsonPrimitive(field.getKey()));
+        }
         fields.add(
             new HashField(
                 checkLength(name, "a field's name", RecordLimits.MAX_KEY_BYTES),

@@ -60,6 +60,10 @@ class RecordParserTest {
           {"kind":"set","key":"a","value":"\\ud800"} | Unpaired surrogate
           {"kind":"set","key":"a","value":"é"} | not valid UTF-8
           {"kind":"set","key":"LONG","value":""} | key has 5000 bytes
+          {"kind":"set","key":"a","value":"1","k\\u0065y":"b"} | repeated property "key"
+          {"kind":"set","key":"a","value":{"base64":"","base64":"MQ=="}} | repeated property "base64"
+          {"kind":"hash","key":"a","fields":{"key":"1","f":"1","f":"2"}} | repeated property "f"
+          {"kind":"hash","key":"a","fields":{"f":"1"},"base64_fields":{"Zg==":"2"}} | base64_fields repeats a field's name as "Zg=="
           {"kind":"hash","key":"a","fields":{}} | a hash needs a field
           {"kind":"hpatch","key":"a","base":"a","fields":{"f":"1"}} | must continue the hash
           {"kind":"hpatch","key":"h","base":"h","expiry":1799412000000} | must have the expiry of its hash, 0
