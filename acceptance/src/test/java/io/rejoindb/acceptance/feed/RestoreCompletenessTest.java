@@ -31,6 +31,7 @@ import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Proxy;
@@ -277,6 +278,45 @@ class RestoreCompletenessTest {
     createBackupInProcess(outdatedAdmin, _ -> {});
 
     assertThat(exportRecords("--backup=" + backups)).contains(HIGH_KEY);
+  }
+
+  @Test
+  void aBackupOmitsAnAddedGroupThatDoesNotExistYet() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    configureSecondGroup();
+
+    Cli.assertSucceeds("backup", configOption, "--directory=" + backups, "--timeout=1m");
+
+    assertThat(exportRecords("--backup=" + backups)).contains(LOW_KEY);
+  }
+
+  @Test
+  void theArchiverTakesABackupAlthoughAnAddedGroupDoesNotExistYet() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    configureSecondGroup();
+
+    try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
+      archiver.waitForOutput("Group 0: current");
+    }
+  }
+
+  @Test
+  void aBackupWaitsForAStoppedAddedGroupThatOwnsSlots() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    client.execute(Commands.set(LOW_KEY, "1"));
+    cluster.addGroups(2);
+    Cli.assertSucceeds("move-slots", configOption, "--slots=0-8191", "--to=1");
+    List<MemberName> addedMembers = cluster.getLayout().getMembers(new GroupId(1));
+    cluster.kill(addedMembers);
+
+    try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
+      backup.waitForOutput("group 1 to answer");
+      cluster.start(addedMembers);
+
+      assertThat(backup.waitForExit().exitCode()).isZero();
+    }
+    assertThat(RestorePoint.select(backups, null).manifest().groups()).hasSize(2);
   }
 
   @Test
@@ -697,6 +737,15 @@ class RestoreCompletenessTest {
     client = clusters.connect(cluster);
     configOption = "--config=" + cluster.getConfig().getFile();
     backups = clusters.createDirectory();
+  }
+
+  private void configureSecondGroup() throws Exception {
+    Cli.assertSucceeds(
+        "add-groups",
+        configOption,
+        "--total=2",
+        "--no-wait",
+        "--base-port=" + clusters.closeLater(PortRange.reserve(30)).getBasePort());
   }
 
   /** Recovers {@code group} from the volume of {@code survivor}, which is stopped. */

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,7 +112,7 @@ public final class ClusterArchiver {
       backupName = readLatestBackup(backupName);
       BackupManifest manifest = findLatestManifest();
       boolean needsBackup = false;
-      boolean haveAllStarted = true;
+      List<GroupId> unstartedGroups = new ArrayList<>();
       for (GroupId group : admin.getConfig().getLayout().getGroups()) {
         Task task = tasks.computeIfAbsent(group, _ -> startTask(group, threads));
         if (task.result.state() == Future.State.FAILED) {
@@ -118,15 +120,23 @@ public final class ClusterArchiver {
           throw new AdminException(
               "cannot archive group %s in %s: %s".formatted(group, backups, cause), cause);
         }
-        haveAllStarted &= task.archiver.hasStarted();
-        needsBackup |= !task.archiver.continuesBackup(task.archiver.findBackup(manifest));
+        if (task.archiver.hasStarted()) {
+          needsBackup |= !task.archiver.continuesBackup(task.archiver.findBackup(manifest));
+        } else {
+          unstartedGroups.add(group);
+        }
       }
-      if (needsBackup && haveAllStarted && !isBackupRunning) {
+      if (needsBackup && !isBackupRunning && !includesCreatedGroup(unstartedGroups)) {
         backup = threads.submit(this::tryCreateBackup);
       }
       Thread.sleep(POLL_INTERVAL);
       reloadConfig();
     }
+  }
+
+  private boolean includesCreatedGroup(List<GroupId> groups) {
+    return !groups.isEmpty()
+        && groups.stream().anyMatch(CreatedGroups.findLayout(admin, latestManifest)::hasGroup);
   }
 
   /** Runs until it is interrupted, on a thread that uses no disk, since all others can block. */

@@ -11,10 +11,12 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.PortableSettings;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
@@ -35,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +135,8 @@ public final class ClusterBackup {
               BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group));
     }
     Map<GroupId, GroupBackup> copies = new TreeMap<>();
-    Collection<GroupId> pendingGroups = config.getLayout().getGroups();
+    ClusterLayout layout = CreatedGroups.findLayout(admin, previous);
+    Collection<GroupId> pendingGroups = layout.getGroups();
     RetryDeadline deadline = new RetryDeadline(options.groupTimeout(), options.progress());
     for (SlotSet earlierMovedSlots = SlotSet.EMPTY; ; ) {
       Parallel.map(pendingGroups, options.parallelism(), this::backUpGroup)
@@ -141,12 +145,25 @@ public final class ClusterBackup {
           new BackupManifest(
               BackupManifest.FORMAT,
               config.getClusterId(),
-              config.getLayout(),
+              layout,
               PortableSettings.copyFrom(config).literals(),
               startedAt,
               List.copyOf(copies.values()));
       SlotSet movedSlots = SlotCoverage.compute(manifest.getOwnershipByGroup()).getInexactSlots();
+      List<GroupId> omittedGroups =
+          config.getLayout().getGroups().stream()
+              .filter(group -> !copies.containsKey(group))
+              .toList();
+      if (!omittedGroups.isEmpty() && mayLackSlots(manifest, movedSlots, omittedGroups)) {
+        layout = config.getLayout();
+        pendingGroups = omittedGroups;
+        continue;
+      }
       if (movedSlots.isEmpty()) {
+        omittedGroups.forEach(group ->
+            options
+                .progress()
+                .accept("Group " + group + ": omitted, as it has no slots and no running log"));
         return new Result(repository.commitPartial(manifest), manifest);
       }
       Set<GroupId> involvedGroups = findInvolvedGroups(manifest, movedSlots);
@@ -154,11 +171,23 @@ public final class ClusterBackup {
         deadline.recordProgress();
       } else if (!earlierMovedSlots.isEmpty()) {
         involvedGroups.addAll(findLiveOwners(movedSlots));
+        involvedGroups.removeAll(omittedGroups);
       }
       pendingGroups = involvedGroups;
       earlierMovedSlots = movedSlots;
       deadline.waitForRetry("exactly one owner of slots " + movedSlots);
     }
+  }
+
+  /** Returns whether one of {@code omittedGroups} may own slots, which its copy then must show. */
+  private boolean mayLackSlots(
+      BackupManifest manifest, SlotSet movedSlots, List<GroupId> omittedGroups) {
+    // A forced recovery may have undone a release.
+    return manifest.getOwnershipByGroup().values().stream()
+            .anyMatch(SlotOwnership::needsConfirmation)
+        || !Collections.disjoint(omittedGroups, findInvolvedGroups(manifest, movedSlots))
+        || (!movedSlots.isEmpty()
+            && !Collections.disjoint(omittedGroups, findLiveOwners(movedSlots)));
   }
 
   /** No copy names a group that has claimed {@code slots} since its own copy. */
@@ -184,7 +213,7 @@ public final class ClusterBackup {
         });
     groups.removeIf(manifest.layout()::isRemoved);
     for (GroupId group : groups) {
-      if (!manifest.layout().hasGroup(group)) {
+      if (!admin.getConfig().getLayout().hasGroup(group)) {
         throw new ConfigException(
             "group %s has received slots, so %s is outdated"
                 .formatted(group, admin.getConfig().getGroupChangesFile()));
