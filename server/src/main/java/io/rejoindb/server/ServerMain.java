@@ -14,7 +14,10 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a replica or witness as the only job of this JVM. */
 public final class ServerMain {
-  /** Bounds a shutdown that blocks, for example on a hanging disk. */
+  /**
+   * Bounds a shutdown that blocks, for example on a hanging disk. Waiting for clients does not
+   * count.
+   */
   private static final long STOP_TIMEOUT_SECONDS = 10;
 
   private ServerMain() {}
@@ -70,7 +73,12 @@ public final class ServerMain {
   /** Halts the JVM, because after a signal it would exit with 128 plus the signal's number. */
   private static void stopProcess(ServerProcess process, CompletableFuture<ExitCode> exitCode) {
     process.requestStop("received a termination signal");
-    exitCode.completeOnTimeout(ExitCode.VOLUME_FAILED, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    long blockedSeconds = 0;
+    while (!exitCode.isDone() && blockedSeconds < STOP_TIMEOUT_SECONDS) {
+      exitCode.copy().completeOnTimeout(ExitCode.VOLUME_FAILED, 1, TimeUnit.SECONDS).join();
+      blockedSeconds += process.isDrainingClients() ? 0 : 1;
+    }
+    exitCode.complete(ExitCode.VOLUME_FAILED);
     Runtime.getRuntime().halt(exitCode.join().getValue());
   }
 }

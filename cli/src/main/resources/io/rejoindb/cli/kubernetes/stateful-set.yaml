@@ -18,7 +18,7 @@ spec:
         app.kubernetes.io/instance: "@NAME@"
     spec:
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 75
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001

@@ -57,6 +57,11 @@ public final class ServerProcess {
     signals.raiseExit(ExitCode.STOPPED, cause);
   }
 
+  /** Returns whether a stop is waiting for clients, which has its own timeout. Thread-safe. */
+  public boolean isDrainingClients() {
+    return signals.isDrainingClients();
+  }
+
   /** Makes {@link #run} return because of an unexpected exception. Any thread may call it. */
   public void reportFailure(Throwable failure) {
     signals.raiseFailure(failure);

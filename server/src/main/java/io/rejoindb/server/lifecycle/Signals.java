@@ -10,6 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** The pending {@link Signal}. The first one stays, except that an exit replaces any other kind. */
 final class Signals {
   private @Nullable Signal pending;
+  private volatile boolean isDrainingClients;
+
+  /** Records whether the pending stop waits for clients. */
+  void setDrainingClients(boolean isDraining) {
+    isDrainingClients = isDraining;
+  }
+
+  boolean isDrainingClients() {
+    return isDrainingClients;
+  }
 
   synchronized void raise(Signal signal) {
     if (pending == null || (signal instanceof Signal.Exit && !(pending instanceof Signal.Exit))) {

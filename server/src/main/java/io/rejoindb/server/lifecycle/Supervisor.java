@@ -231,7 +231,12 @@ final class Supervisor {
     while (isLeading() && System.nanoTime() < deadlineNanos) {
       Thread.sleep(RETRY_INTERVAL);
     }
-    member.drainClients(DRAIN_TIMEOUT, REPLY_DELIVERY_TIMEOUT);
+    signals.setDrainingClients(true);
+    try {
+      member.drainClients(DRAIN_TIMEOUT, REPLY_DELIVERY_TIMEOUT);
+    } finally {
+      signals.setDrainingClients(false);
+    }
   }
 
   private static boolean beginShutdown(Replica replica) {
