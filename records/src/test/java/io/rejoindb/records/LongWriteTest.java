@@ -174,19 +174,15 @@ class LongWriteTest {
   }
 
   @Test
-  void conflictRepeatsATransactionWithoutASlotWithAllSlotsLocked() {
-    String[] commands =
-        SchedulingTest.createCommands(10, index -> index == 9 ? "FLUSHALL" : LONG_STEP);
-    SteppedConnection connection =
-        replica.connect().sendRequests(List.of(createExec(null, commands)));
-    replica.runUntilIdle();
+  void conflictRepeatsATransactionWithoutASlotWithTheSetOfKeysLocked() {
+    SteppedConnection connection = startLongTransaction("DBSIZE", "FLUSHALL");
     finishAttemptAfter("SET b 1");
-    SteppedConnection locked = replica.start("INCR b");
+    SteppedConnection locked = replica.start("INCR c");
     assertThat(locked.getReplies()).isEmpty();
     assertThat(replica.call("GET b")).isEqualTo("1");
 
     replica.releaseAll();
-    assertThat(connection.getReplies()).containsExactly("[" + "1000 ".repeat(9) + "OK]");
+    assertThat(connection.getReplies()).containsExactly("[" + "1000 ".repeat(9) + "2 OK]");
     assertThat(locked.getReplies()).containsExactly("1");
     assertThat(replica.call("DBSIZE")).isEqualTo("1");
   }
@@ -255,12 +251,68 @@ class LongWriteTest {
     assertDoesNotBlockOtherWrites("DBSIZE");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"KEYS *", "SCAN 0", "RANDOMKEY"})
+  void longTransactionThatListsKeysDoesNotBlockOtherWrites(String keylessCommand) {
+    assertDoesNotBlockOtherWrites(keylessCommand);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The repeat locks all slots for as long as it runs",
+      value = "The repeat locks the set of keys for as long as it runs",
       withExceptions = AssertionError.class)
-  void longTransactionThatListsKeysDoesNotBlockOtherWrites() {
-    assertDoesNotBlockOtherWrites("KEYS *");
+  void longTransactionThatListsKeysDoesNotBlockTheCreationOfKeys() {
+    startLongTransaction("KEYS *", "INCR {t}a");
+    finishAttemptAfter("SET b 1");
+
+    SteppedConnection other = replica.start("INCR c");
+    replica.advanceTime(SteppedReplica.MAX_QUEUE_DELAY);
+
+    assertThat(other.getReplies()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET {t}a 5", "SET b1 1", "DEL b", "SET hash 1", "PEXPIRE b 100000"})
+  void writeThatAffectsAListingRepeatsItsTransactionAndThenWaits(String write) {
+    replica.start("SET b 1", "HSET hash field 1", "SET c 1");
+    SteppedConnection connection = startLongTransaction("KEYS new", "INCR {t}a");
+    finishAttemptAfter(write);
+    assertThat(connection.getReplies()).isEmpty();
+
+    SteppedConnection other = replica.start("INCR c", "MSET c 7 c{c} 1");
+    SteppedConnection creator = replica.start("SET new 1");
+    assertThat(creator.getReplies()).isEmpty();
+    assertThat(replica.call("GET c")).isEqualTo("2");
+    replica.releaseAll();
+
+    assertThat(connection.getReplies()).singleElement().asString().contains("1000 [] ");
+    assertThat(other.getReplies()).containsExactly("2", "OK");
+    assertThat(creator.getReplies()).containsExactly("OK");
+  }
+
+  @Test
+  void longTransactionThatFlushesDeletesTheKeysOfTheWritesBeforeItsMerge() {
+    SteppedConnection connection = startLongTransaction("FLUSHALL", "INCR {t}a");
+    finishAttemptAfter("SET {t}b 1");
+
+    finishAttemptAfter("SET b 1", "HSET c field 1", "SET d 1 PX 100000");
+
+    assertThat(connection.getReplies()).singleElement().asString().endsWith(" OK 1]");
+    assertThat(replica.start("KEYS *", "DBSIZE").getReplies()).containsExactly("[{t}a]", "1");
+  }
+
+  @Test
+  void flushOfAnEmptySnapshotDeletesTheKeysOfTheWritesBeforeItsMerge() {
+    replica.call("FLUSHALL");
+    List<String> commands = new ArrayList<>(List.of("FLUSHALL", "SET {t}long " + "x".repeat(1000)));
+    commands.addAll(Collections.nCopies(9, LONG_STEP));
+    SteppedConnection connection = replica.connect().sendTransaction(commands);
+    replica.runUntilIdle();
+
+    finishAttemptAfter("SET b 1");
+
+    assertThat(connection.getReplies()).hasSize(1);
+    assertThat(replica.start("KEYS *", "DBSIZE").getReplies()).containsExactly("[{t}long]", "1");
   }
 
   @Test
@@ -343,11 +395,16 @@ class LongWriteTest {
             "", SchedulingTest.createCommands(65_000, index -> " {" + tag + "}" + index + " v"));
   }
 
-  private void assertDoesNotBlockOtherWrites(String keylessCommand) {
+  private SteppedConnection startLongTransaction(String... lastCommands) {
     List<String> commands = new ArrayList<>(Collections.nCopies(9, LONG_STEP));
-    Collections.addAll(commands, keylessCommand, "INCR {t}a");
-    replica.connect().sendTransaction(commands);
+    Collections.addAll(commands, lastCommands);
+    SteppedConnection connection = replica.connect().sendTransaction(commands);
     replica.runUntilIdle();
+    return connection;
+  }
+
+  private void assertDoesNotBlockOtherWrites(String keylessCommand) {
+    startLongTransaction(keylessCommand, "INCR {t}a");
     finishAttemptAfter("SET b 1");
 
     SteppedConnection other = replica.start("INCR b");

@@ -29,6 +29,12 @@ final class ForkWriter extends KeyspaceWriter {
     return isDryRun;
   }
 
+  /** Other requests may create keys between the snapshot and the merge. */
+  @Override
+  boolean needsFlush() {
+    return true;
+  }
+
   @Override
   void recordLiveExpiry(long expiryTime) {
     earliestLiveExpiryTime = Math.min(earliestLiveExpiryTime, expiryTime);

@@ -16,9 +16,13 @@ public final class KeyspaceFork {
   /** The slots whose records the fork may read or change. */
   final BitSet slots;
 
-  /**
-   * Whether a record of {@link #slots} has changed outside the fork. Only for the writer's thread.
-   */
+  /** Those of {@link #slots} whose values matter. The fork only lists or flushes the others. */
+  BitSet valueSlots;
+
+  /** Whether the fork depends on which keys exist, and on their types and expiry times. */
+  boolean listsKeys;
+
+  /** Whether something on which the fork depends has changed. Only for the writer's thread. */
   boolean hasConflict;
 
   /** Whether a change of ownership is a conflict for any slot. */
@@ -46,6 +50,7 @@ public final class KeyspaceFork {
       CreationLog.@Nullable Copy creationCounts,
       List<ChunkWriter.StagedValue> stagedValues) {
     this.slots = slots;
+    valueSlots = slots;
     this.creationCounts = creationCounts;
     this.stagedValues = stagedValues;
     baseVersion = parent.getMetadata().lastVersion;
@@ -65,6 +70,12 @@ public final class KeyspaceFork {
   /** Returns the time at which the fork runs, unless its snapshot has a later one. */
   public long getClockMillis() {
     return clockMillis + leadMillis;
+  }
+
+  /** Ignores changes of records outside {@code valueSlots}, unless they affect a listing. */
+  public void limitConflicts(BitSet valueSlots, boolean listsKeys) {
+    this.valueSlots = valueSlots;
+    this.listsKeys = listsKeys;
   }
 
   public void requireUnchangedOwnership() {
@@ -155,7 +166,7 @@ public final class KeyspaceFork {
     parent.getChunks().mergeStagingState(result.getChunks());
     parent.getCreationLog().addCreations(result.getCreationLog());
     missedKeyCount = metadata.keyCount - baseKeyCount;
-    metadata.keyCount += result.getKeyCount() - baseKeyCount;
+    metadata.keyCount = result.getKeyCount() + (result.hasFlushed ? 0 : missedKeyCount);
     return true;
   }
 }

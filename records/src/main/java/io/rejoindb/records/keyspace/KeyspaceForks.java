@@ -11,6 +11,7 @@ import java.util.List;
 public final class KeyspaceForks {
   private final KeyspaceWriter parent;
   private final List<KeyspaceFork> openForks = new ArrayList<>();
+  private boolean isKeySetLocked;
 
   KeyspaceForks(KeyspaceWriter parent) {
     this.parent = parent;
@@ -67,10 +68,19 @@ public final class KeyspaceForks {
     openForks.remove(fork);
   }
 
-  void recordChange(RowKey recordKey) {
+  /** While locked, a change that affects a listing throws a {@link KeySetLockedException}. */
+  public void setKeySetLocked(boolean isLocked) {
+    isKeySetLocked = isLocked;
+  }
+
+  void recordChange(RowKey recordKey, boolean affectsListing) {
+    if (affectsListing && isKeySetLocked) {
+      throw new KeySetLockedException();
+    }
     for (int index = 0; index < openForks.size(); index++) {
       KeyspaceFork fork = openForks.get(index);
-      fork.hasConflict |= fork.slots.get(RowKeys.getSlot(recordKey));
+      fork.hasConflict |= fork.valueSlots.get(RowKeys.getSlot(recordKey));
+      fork.hasConflict |= affectsListing && fork.listsKeys;
     }
   }
 

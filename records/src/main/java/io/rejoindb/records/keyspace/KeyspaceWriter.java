@@ -40,6 +40,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private GroupState groupState;
   private boolean isMigrating;
+
+  /** In a fork, whether its request has deleted all records. */
+  boolean hasFlushed;
+
   private boolean startsHistory;
   private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
@@ -311,13 +315,15 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       throw new CommandException(
           "NOTAPPLIED this group is moving slots; flush it once the moves have finished");
     }
-    if (metadata.keyCount > 0) {
+    if (needsFlush()) {
       overlay.deleteFamily(RowFamily.RECORD);
       overlay.deleteFamily(RowFamily.FIELD);
       overlay.deleteFamily(RowFamily.CHUNKED_FIELD);
       overlay.deleteFamily(RowFamily.EXPIRY);
       chunks.deleteAllValues();
       metadata.keyCount = 0;
+      hasFlushed = true;
+      undoActions.push(() -> hasFlushed = false);
       forks.recordChangeOfAllSlots();
     }
   }
@@ -354,14 +360,22 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   @Override
   void checkExpiriesAreLogged() {}
 
+  boolean needsFlush() {
+    return metadata.keyCount > 0;
+  }
+
   long allocateVersion() {
     return metadata.allocateVersion();
   }
 
   void putRecordRow(
       RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] body) {
+    forks.recordChange(
+        rowKey,
+        current == null
+            || current.getExpiryTime() != expiryTime
+            || current.isString() != StoredRecord.isStringEncoding(encoding));
     long version = allocateVersion();
-    forks.recordChange(rowKey);
     if (current == null) {
       metadata.keyCount++;
       creationLog.recordCreation(rowKey);
@@ -372,8 +386,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   }
 
   void deleteRecordRow(StoredRecord record) {
+    forks.recordChange(record.rowKey(), true);
     metadata.keyCount--;
-    forks.recordChange(record.rowKey());
     expiryIndex.updateRow(record.rowKey(), record.getExpiryTime(), StoredRecord.NO_EXPIRY);
     EntryAnnotation.Kind cause =
         isInPast(record.getExpiryTime())

@@ -41,7 +41,11 @@ public record StoredRecord(RowKey rowKey, byte[] row, byte @Nullable [] chunkedS
   }
 
   public boolean isString() {
-    return getEncoding() == STRING || isChunked();
+    return isStringEncoding(getEncoding());
+  }
+
+  static boolean isStringEncoding(byte encoding) {
+    return encoding == STRING || encoding == CHUNKED_STRING;
   }
 
   /** Returns the name that {@code TYPE} replies. */

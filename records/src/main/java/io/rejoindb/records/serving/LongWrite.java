@@ -24,6 +24,8 @@ final class LongWrite {
 
   final WriteQueue queue;
   final BitSet slots;
+  final BitSet valueSlots;
+  final boolean listsOtherKeys;
   private final Request request;
   private final Semaphore unlimitedWorkPermits;
 
@@ -57,6 +59,8 @@ final class LongWrite {
     this.unlimitedWorkPermits = unlimitedWorkPermits;
     request = queue.getFirstRequest();
     slots = request.listSlots();
+    valueSlots = request.listValueSlots();
+    listsOtherKeys = request.listsOtherKeys();
   }
 
   /** After a conflict, an attempt keeps other writes off its slots. */

@@ -89,12 +89,23 @@ final class LongWriteRunner {
       boolean sharesSlot =
           own != null
               ? own.slots.intersects(other.slots)
-              : slot == Request.NO_SLOT || other.slots.get(slot);
+              : slot == Request.NO_SLOT || other.valueSlots.get(slot);
       if (sharesSlot && other.holdsLock()) {
         return queuesAwaitingLock.add(queue);
       }
     }
     return false;
+  }
+
+  /** Returns whether the repeat of a transaction needs the set of keys to stay unchanged. */
+  boolean isKeySetLocked() {
+    return !admittedWrites.isEmpty()
+        && admittedWrites.values().stream()
+            .anyMatch(write -> write.listsOtherKeys && write.holdsLock());
+  }
+
+  void waitForLock(WriteQueue queue) {
+    queuesAwaitingLock.add(queue);
   }
 
   void cancelLockWait(WriteQueue queue) {
@@ -268,6 +279,7 @@ final class LongWriteRunner {
   private void startAttempt(LongWrite write, Proposal proposal) {
     write.fork =
         forks.openFork(write.slots, write.estimateVersionCount(), stager.isOwner(write.queue));
+    write.fork.limitConflicts(write.valueSlots, write.listsOtherKeys);
     write.fork.advanceClock(write.leadMillis);
     if (write.queue.getFirstRequest().countsKeysBesideOneSlot()) {
       write.fork.requireUnchangedOwnership();

@@ -68,6 +68,9 @@ public final class Request {
 
   private boolean countsKeysBesideOneSlot;
 
+  /** Whether this is a transaction that only lists or flushes the slots other than its own. */
+  private boolean readsOnlyValuesOfKeySlot;
+
   private @Nullable RequestSequence sequence;
   private @Nullable PipelineRedirections redirections;
   private long number;
@@ -152,6 +155,13 @@ public final class Request {
             && transaction.keySlot != NO_SLOT
             && queued.stream()
                 .allMatch(each -> each.slot == transaction.keySlot || each.body.isKeyCount());
+    transaction.readsOnlyValuesOfKeySlot =
+        slot == NO_SLOT
+            && queued.stream()
+                .allMatch(each ->
+                    each.slot == NO_SLOT
+                        ? each.body.isListing() || each.body.isFlush()
+                        : each.slot == transaction.keySlot);
     return transaction;
   }
 
@@ -331,6 +341,25 @@ public final class Request {
       slots.set(keySlot);
     }
     return slots;
+  }
+
+  /** Returns those of {@link #listSlots} whose values the request may read or overwrite. */
+  BitSet listValueSlots() {
+    if (!readsOnlyValuesOfKeySlot) {
+      return listSlots();
+    }
+    BitSet slots = body.watchSet() == null ? new BitSet() : body.watchSet().listSlots();
+    if (keySlot != NO_SLOT) {
+      slots.set(keySlot);
+    }
+    return slots;
+  }
+
+  /** Returns whether the reply depends on the keys outside {@link #listValueSlots}. */
+  boolean listsOtherKeys() {
+    return readsOnlyValuesOfKeySlot
+        && !countsKeysBesideOneSlot
+        && body.queuedBodies().stream().anyMatch(RequestBody::isListing);
   }
 
   /**

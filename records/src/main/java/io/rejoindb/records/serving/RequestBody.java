@@ -11,6 +11,7 @@ import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ record RequestBody(
 
   private static final Command DBSIZE =
       requireNonNull(CommandTable.find("DBSIZE".getBytes(US_ASCII)));
+  private static final Set<String> LISTING_NAMES = Set.of("keys", "scan", "randomkey", "dbsize");
+  private static final Set<String> FLUSH_NAMES = Set.of("flushall", "flushdb");
   private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
   private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
 
@@ -57,6 +60,15 @@ record RequestBody(
     } catch (CommandException failure) {
       return failure.toReply();
     }
+  }
+
+  /** Returns whether the command reads only which keys exist, their types and expiry times. */
+  boolean isListing() {
+    return LISTING_NAMES.contains(command.getName());
+  }
+
+  boolean isFlush() {
+    return FLUSH_NAMES.contains(command.getName());
   }
 
   boolean isKeyCount() {

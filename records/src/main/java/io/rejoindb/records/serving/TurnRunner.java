@@ -1,6 +1,7 @@
 package io.rejoindb.records.serving;
 
 import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.records.keyspace.KeySetLockedException;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.store.CacheMissException;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ final class TurnRunner {
       step =
           !ignoresLocks && longWrites.suspendIfLocked(queue)
               ? Step.SUSPENDED
-              : attemptRequest(queue, proposal);
+              : attemptRequest(queue, proposal, ignoresLocks);
       if (step == Step.EXECUTED) {
         queue.getFirstRequest().reportExecution(listener, longWrites.hasOnlyReadSnapshot(queue));
         longWrites.removeRequest(queue);
@@ -120,7 +121,7 @@ final class TurnRunner {
     return true;
   }
 
-  private Step attemptRequest(WriteQueue queue, Proposal proposal) {
+  private Step attemptRequest(WriteQueue queue, Proposal proposal, boolean ignoresLocks) {
     Request request = queue.getFirstRequest();
     boolean isLong = longWrites.isAdmitted(queue);
     if (!request.getLargeValues().isEmpty()
@@ -131,10 +132,17 @@ final class TurnRunner {
       return Step.SUSPENDED;
     }
     boolean canMoveToWorker = !isLong && !request.isLoopTask();
+    keyspace
+        .getForks()
+        .setKeySetLocked(canMoveToWorker && !ignoresLocks && longWrites.isKeySetLocked());
     try {
       return tryExecute(queue, proposal, isLong, canMoveToWorker) ? Step.EXECUTED : Step.SUSPENDED;
-    } catch (CacheMissException | WorkLimitException abort) {
+    } catch (CacheMissException | WorkLimitException | KeySetLockedException abort) {
       keyspace.rollBackRequest();
+      if (abort instanceof KeySetLockedException) {
+        longWrites.waitForLock(queue);
+        return Step.SUSPENDED;
+      }
       if (abort instanceof CacheMissException
           && ((++queue.missCount < MAX_MISS_COUNT && !queue.needsFork) || !canMoveToWorker)) {
         queue.canMoveToWorker = canMoveToWorker;
@@ -143,6 +151,8 @@ final class TurnRunner {
       }
       longWrites.addRequest(queue);
       return Step.SUSPENDED;
+    } finally {
+      keyspace.getForks().setKeySetLocked(false);
     }
   }
 

@@ -54,7 +54,12 @@ enum RequestMutation {
   FORK_IGNORES_CONFLICTS(
       "RepliesAreLinearizable",
       "keyspace.KeyspaceForks",
-      "fork.slots.get(RowKeys.getSlot(recordKey))",
+      "fork.valueSlots.get(RowKeys.getSlot(recordKey))",
+      "false"),
+  FORK_IGNORES_KEY_SET(
+      "RepliesAreLinearizable",
+      "keyspace.KeyspaceForks",
+      "affectsListing && fork.listsKeys",
       "false"),
   FORK_IGNORES_EXPIRY(
       "RepliesAreLinearizable",
