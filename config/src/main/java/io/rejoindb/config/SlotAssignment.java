@@ -13,7 +13,13 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
   /** A confirmation or a restore adds this. */
   public static final long CONFIRMATION_EPOCH_STEP = 1L << 16;
 
-  /** Only an adoption assigns a multiple of this; moves and confirmations add far less. */
+  /** The bit for {@link #isVerified}. A move adds 1 to the epoch, and so passes it on. */
+  private static final long VERIFIED_FLAG = CONFIRMATION_EPOCH_STEP / 2;
+
+  /**
+   * Only an adoption assigns a multiple of this, apart from the flag; moves and confirmations add
+   * far less.
+   */
   private static final long ADOPTION_EPOCH_STEP = 1L << 32;
 
   /** The bits from here on are the generation; see {@link #startGeneration}. */
@@ -30,16 +36,44 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
   }
 
   /**
-   * Returns whether the owner in {@code epoch} has the rows of {@code rowEpoch} or later ones. A
-   * later generation proves nothing, since it may have started without those rows.
+   * Returns whether each claim and confirmation that led to {@code epoch} has recorded that it
+   * skipped no lost group and found no other owner. Otherwise an independent copy of the rows may
+   * exist with any epoch, even in the same generation. Earlier releases record nothing.
    */
+  public static boolean isVerified(long epoch) {
+    return epoch < CONFIRMATION_EPOCH_STEP || (epoch & VERIFIED_FLAG) != 0;
+  }
+
+  /** Returns the {@code epoch} of a claim, confirmation or restore, with {@code isVerified}. */
+  public static long setVerified(long epoch, boolean isVerified) {
+    return isVerified ? epoch | VERIFIED_FLAG : epoch & ~VERIFIED_FLAG;
+  }
+
+  /** Returns the epoch of a move, which is verified only if all its slots are. */
+  public static long computeMoveEpoch(long highestEpoch, boolean areSlotsVerified) {
+    long epoch = highestEpoch + 1;
+    return areSlotsVerified || !isVerified(epoch)
+        ? epoch
+        : setVerified(epoch + CONFIRMATION_EPOCH_STEP, false);
+  }
+
+  /** Returns whether no claim or confirmation separates {@code epoch} and {@code otherEpoch}. */
+  public static boolean differsOnlyByMoves(long epoch, long otherEpoch) {
+    return epoch / CONFIRMATION_EPOCH_STEP == otherEpoch / CONFIRMATION_EPOCH_STEP;
+  }
+
+  /** Returns whether the owner in {@code epoch} has the rows of {@code rowEpoch} or later ones. */
   public static boolean continuesRows(long epoch, long rowEpoch) {
-    return epoch >= rowEpoch && getGeneration(epoch) == getGeneration(rowEpoch);
+    return epoch >= rowEpoch
+        && isVerified(epoch)
+        && isVerified(rowEpoch)
+        && getGeneration(epoch) == getGeneration(rowEpoch);
   }
 
   /** Returns an epoch above those that a lost group may have spread as hints. */
   public static long computeAdoptionEpoch(long highestKnownEpoch) {
-    return (Math.ceilDiv(highestKnownEpoch, ADOPTION_EPOCH_STEP) + 1) * ADOPTION_EPOCH_STEP;
+    return (Math.ceilDiv(setVerified(highestKnownEpoch, false), ADOPTION_EPOCH_STEP) + 1)
+        * ADOPTION_EPOCH_STEP;
   }
 
   /**
@@ -66,7 +100,7 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
 
   /** Returns whether {@code claim-slots} assigned the range, which no group then has released. */
   public boolean isAdopted() {
-    return epoch > 0 && epoch % ADOPTION_EPOCH_STEP == 0;
+    return epoch >= ADOPTION_EPOCH_STEP && setVerified(epoch, false) % ADOPTION_EPOCH_STEP == 0;
   }
 
   public boolean isOwned() {

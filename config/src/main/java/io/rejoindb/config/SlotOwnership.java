@@ -113,6 +113,11 @@ public record SlotOwnership(
     return needsConfirmation ? SlotSet.EMPTY : getOwnedSlots();
   }
 
+  /** Returns the present and former slots whose epoch is not {@link SlotAssignment#isVerified}. */
+  public SlotSet getUnverifiedSlots() {
+    return selectSlots(assignment -> !SlotAssignment.isVerified(assignment.epoch()));
+  }
+
   public SlotSet selectSlots(Predicate<SlotAssignment> filter) {
     return new SlotSet(assignments.stream().filter(filter).map(SlotAssignment::slots).toList());
   }

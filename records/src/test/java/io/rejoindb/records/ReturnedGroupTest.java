@@ -29,6 +29,7 @@ class ReturnedGroupTest {
   private final Group first = cluster.groups.get(0);
   private final Group lost = cluster.groups.get(1);
   private final Group third = cluster.groups.get(2);
+  private final int emptyEntryCount = lost.replica.log.size();
   private final int initialEntryCount;
 
   ReturnedGroupTest() {
@@ -135,7 +136,6 @@ class ReturnedGroupTest {
   @Test
   void groupThatIsForcedFromAnEarlierClaimYieldsSlotsThatHaveMovedSince() {
     int entryCount = lost.replica.log.size();
-    int emptyEntryCount = third.replica.log.size();
     lost.moveSlots(SLOTS, third);
     third.forceRecover(emptyEntryCount);
     third.call("DBSIZE");
@@ -237,6 +237,133 @@ class ReturnedGroupTest {
             callback -> first.mover.resolveDisputes(List.of(lost.id, third.id), callback));
     assertThat(result.accepted()).isTrue();
     assertThat(first.call("GET {t}")).isEqualTo("confirmed");
+  }
+
+  @ParameterizedTest(name = "the claimant is recovered too: {0}")
+  @ValueSource(booleans = {false, true})
+  void recoveryHoldsSlotsThatAnEarlierClaimHasInTheSameGeneration(boolean isClaimantRecovered) {
+    confirmSlotsWithoutTheirClaimant();
+    lost.forceRecover(emptyEntryCount);
+    cluster.isolateGroups();
+    first.forceRecover(first.replica.log.size());
+    if (isClaimantRecovered) {
+      third.forceRecover(third.replica.log.size());
+    }
+
+    assertDisputeEndsWithValue(third, "confirmed");
+  }
+
+  @Test
+  void twoRecoveredClaimantsHoldTheirSlotsWithoutHints() {
+    cluster.isolateGroups(lost, third);
+    first.claimSlots(SLOTS, lost.id, third.id);
+    cluster.isolateGroups(lost, first);
+    third.claimSlots(SLOTS, lost.id, first.id);
+    lost.forceRecover(emptyEntryCount);
+    cluster.isolateGroups();
+    first.forceRecover(first.replica.log.size());
+    third.forceRecover(third.replica.log.size());
+
+    for (Group claimant : List.of(first, third)) {
+      assertThat(claimant.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    }
+  }
+
+  @Test
+  void groupThatAnEarlierReleaseConfirmedHoldsSlotsWhoseOtherOwnerHasAHigherEpoch() {
+    recoverLostGroupTwice();
+    assignSlotsAsEarlierRelease(SlotAssignment.CONFIRMATION_EPOCH_STEP);
+    lost.publishHints();
+    first.forceRecover(first.replica.log.size());
+
+    assertDisputeEndsWithValue(lost, "claimed");
+  }
+
+  @Test
+  void recipientOfUnverifiedAndVerifiedSlotsKeepsItsRows() {
+    SlotSet verifiedSlots = SteppedCluster.getSlotOfTag("s");
+    first.moveSlots(verifiedSlots, third);
+    third.forceRecover(third.replica.log.size());
+    third.call("DBSIZE");
+    recoverLostGroupTwice();
+    assignSlotsAsEarlierRelease(SlotAssignment.CONFIRMATION_EPOCH_STEP);
+    third.moveSlots(verifiedSlots, first);
+    first.moveSlots(SLOTS.union(verifiedSlots), third);
+    lost.forceRecover(lost.replica.log.size());
+    lost.call("DBSIZE");
+    cluster.runFor(SURVEY_INTERVALS);
+
+    assertThat(third.getOwnership().getUnverifiedSlots().containsAll(SLOTS)).isTrue();
+    assertThat(lost.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+    assertThat(third.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  @Test
+  void returnedGroupRetainsRowsThatAnEarlierReleaseHasReplaced() {
+    assignSlotsAsEarlierRelease(SlotAssignment.CONFIRMATION_EPOCH_STEP);
+    lost.forceRecover(lost.replica.log.size());
+    cluster.runFor(SURVEY_INTERVALS);
+    first.forceRecover(first.replica.log.size());
+    cluster.runFor(SURVEY_INTERVALS);
+
+    assertThat(first.call("GET {t}")).isEqualTo("claimed");
+    assertThat(lost.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  @Test
+  void targetThatLostItsAcquisitionRetainsTheRowsOfAClaimant() {
+    cluster.isolateGroups(lost);
+    first.claimSlots(SLOTS, lost.id);
+    first.call("SET {t} claimed");
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    first.startMove(SLOTS, third);
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(cluster.isHeld));
+    int readyEntryCount = third.replica.log.size();
+    cluster.isolateGroups();
+    cluster.finishMoves();
+
+    third.forceRecover(readyEntryCount);
+    cluster.runFor(SURVEY_INTERVALS);
+    cluster.isolateGroups(lost);
+    assertThat(third.claimSlots(SLOTS, lost.id).detail()).endsWith("with 1 keys");
+    assertThat(third.call("GET {t}")).isEqualTo("claimed");
+  }
+
+  @Test
+  void sourceRetainsReleasedRowsThatItsTargetHasClaimedInTheSameGeneration() {
+    cluster.isolateGroups(lost);
+    first.claimSlots(SLOTS, lost.id);
+    first.call("SET {t} claimed");
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    first.startMove(SLOTS, third);
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(cluster.isHeld));
+    third.forceRecover(emptyEntryCount);
+    cluster.runFor(Duration.ofMillis(100));
+    lost.publishHints();
+    cluster.isolateGroups(first, lost);
+    cluster.isHeld = cluster.isHeld.or(message -> message.request() instanceof MoveRequest.Acquire);
+    assertThat(third.claimSlots(SLOTS, first.id, lost.id).accepted()).isTrue();
+    third.forceRecover(third.replica.log.size());
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    third.call("DBSIZE");
+
+    cluster.isolateGroups();
+    cluster.runFor(SURVEY_INTERVALS);
+    assertThat(first.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+  }
+
+  /** Neither {@code other} nor the first group may serve the slots before the resolution. */
+  private void assertDisputeEndsWithValue(Group other, String expectedValue) {
+    assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    cluster.runFor(Duration.ofMillis(100));
+    first.publishHints();
+    other.publishHints();
+    cluster.runFor(SURVEY_INTERVALS);
+    assertThat(first.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    assertThat(other.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+    assertThat(resolveDisputes(other).accepted()).isTrue();
+    cluster.runFor(SURVEY_INTERVALS);
+    assertThat(first.call("GET {t}")).isEqualTo(expectedValue);
   }
 
   /** No hint of the claim survives, so the claim and the confirmation start the same generation. */

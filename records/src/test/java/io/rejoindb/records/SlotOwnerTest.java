@@ -231,7 +231,14 @@ class SlotOwnerTest {
     assertThat(second.call("GET {t}")).endsWith("MOVED 0");
     assertThat(second.replica.countRows(RowFamily.RECORD)).isZero();
 
+    // The recovered log has no record of the resolution, so it must be repeated.
     second.forceRecover(claimEntryCount);
+    assertThat(second.call("GET {t}")).contains(DISPUTE_ERROR);
+    exchangeHints();
+    assertThat(resolveDisputes(second).accepted()).isTrue();
+    cluster.finishMoves();
+    exchangeHints();
+    assertThat(first.call("GET {t}")).isEqualTo("old");
     assertThat(second.call("GET {t}")).endsWith("MOVED 0");
   }
 

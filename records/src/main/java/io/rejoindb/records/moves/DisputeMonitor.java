@@ -26,6 +26,10 @@ final class DisputeMonitor {
   private final MoveContext context;
   private final Map<GroupId, BitSet> hintedSlotsByGroup = new TreeMap<>();
   private final Map<GroupId, BitSet> reportedSlotsByGroup = new TreeMap<>();
+
+  /** The disputes that last without a hint, since a group publishes none until it is confirmed. */
+  private final Map<GroupId, BitSet> unhintedSlotsByGroup = new TreeMap<>();
+
   private final Set<GroupId> polledGroups = new TreeSet<>();
 
   DisputeMonitor(MoveContext context) {
@@ -60,6 +64,13 @@ final class DisputeMonitor {
         }
       }
     }
+    unhintedSlotsByGroup.forEach((group, unhinted) -> {
+      unhinted.and(reportedSlotsByGroup.getOrDefault(group, new BitSet()));
+      unhinted.and(own.getOwnedSlots().toBits());
+      if (!unhinted.isEmpty()) {
+        hintedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet()).or(unhinted);
+      }
+    });
     reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
     hintedSlotsByGroup.forEach((group, hinted) -> {
       BitSet reported = reportedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet());
@@ -72,16 +83,27 @@ final class DisputeMonitor {
     context.writer.setDisputedSlots(SlotSet.ofBits(disputed));
   }
 
-  /** Holds at once the slots that a confirmation has kept although {@code reports} own them. */
-  void addReports(SlotSet keptSlots, List<MoveReply.Report> reports) {
+  /**
+   * Holds at once the slots that a confirmation has kept although {@code reports} own them, and
+   * returns them. An unconfirmed owner counts if it may not yield either.
+   */
+  SlotSet addReports(SlotSet keptSlots, List<MoveReply.Report> reports) {
     reportedSlotsByGroup.clear();
     SlotSet disputed = SlotSet.EMPTY;
     for (MoveReply.Report report : reports) {
-      SlotSet shared = report.ownership().getConfirmedSlots().intersect(keptSlots);
+      SlotOwnership other = report.ownership();
+      SlotSet shared =
+          other
+              .getConfirmedSlots()
+              .union(other.getUnverifiedSlots().intersect(other.getOwnedSlots()))
+              .intersect(keptSlots);
       reportedSlotsByGroup.put(report.group(), shared.toBits());
+      unhintedSlotsByGroup.put(
+          report.group(), shared.intersect(other.getUnverifiedSlots()).toBits());
       disputed = disputed.union(shared);
     }
     context.writer.setDisputedSlots(disputed);
+    return disputed;
   }
 
   /** Discards the last reports of {@code lostGroups}. One that returns reports again. */
@@ -114,7 +136,9 @@ final class DisputeMonitor {
   static BitSet findDuplicatedSlots(SlotOwnership initial, SlotOwnership own, SlotOwnership other) {
     BitSet duplicated = new BitSet();
     initial.getOwnedSlots().intersect(other.getOwnedSlots()).toBits().stream()
-        .filter(slot -> !other.needsConfirmation() && own.getEpoch(slot) == initial.getEpoch(slot))
+        .filter(
+            slot -> !other.needsConfirmation() || !SlotAssignment.isVerified(other.getEpoch(slot)))
+        .filter(slot -> own.getEpoch(slot) == initial.getEpoch(slot))
         .forEach(duplicated::set);
     return duplicated;
   }

@@ -276,7 +276,8 @@ final class Exporter implements CopyStream.Listener {
         .selectSlots(assignment -> SlotAssignment.continuesRows(assignment.epoch(), rowEpoch))
         .union(
             owner
-                .selectSlots(assignment -> assignment.epoch() >= rowEpoch)
+                .selectSlots(assignment ->
+                    assignment.epoch() >= rowEpoch && SlotAssignment.isVerified(rowEpoch))
                 .intersect(comparedSlots))
         .intersect(owner.getOwnedSlots());
   }

@@ -116,11 +116,19 @@ final class ImportSteps {
     }
     return keyspace
             .getOwnership()
-            .selectSlots(
-                assignment -> SlotAssignment.continuesRows(assignment.epoch(), released.epoch()))
+            .selectSlots(assignment -> provesAcquisition(assignment, released))
             .containsAll(released.slots())
         ? MoveReply.Status.ACQUIRED
         : Importer.describeImport(keyspace, released.id());
+  }
+
+  private static boolean provesAcquisition(SlotAssignment assignment, SlotMove released) {
+    long epoch = assignment.epoch();
+    return epoch == released.epoch()
+        || SlotAssignment.continuesRows(epoch, released.epoch())
+        || (!assignment.isOwned()
+            && epoch > released.epoch()
+            && SlotAssignment.differsOnlyByMoves(epoch, released.epoch()));
   }
 
   /** Serves a {@link DisputeResolver}, whose group is about to yield slots that both groups own. */

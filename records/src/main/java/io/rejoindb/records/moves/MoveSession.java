@@ -3,6 +3,7 @@ package io.rejoindb.records.moves;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -260,7 +261,9 @@ final class MoveSession {
             slots,
             target,
             context.getHistory(),
-            ownership.getHighestEpoch(slots) + 1,
+            SlotAssignment.computeMoveEpoch(
+                ownership.getHighestEpoch(slots),
+                !ownership.getUnverifiedSlots().intersects(slots)),
             SlotMove.Step.EXPORTING,
             0);
     RequestResult earlyResult = findResult(ownership, move);

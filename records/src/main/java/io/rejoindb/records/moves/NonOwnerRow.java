@@ -42,8 +42,7 @@ final class NonOwnerRow {
 
     /** Returns whether only moves can have led from this survey to {@code ownEpoch}. */
     boolean isLatestFor(long ownEpoch) {
-      return epoch / SlotAssignment.CONFIRMATION_EPOCH_STEP
-          == ownEpoch / SlotAssignment.CONFIRMATION_EPOCH_STEP;
+      return SlotAssignment.differsOnlyByMoves(epoch, ownEpoch);
     }
   }
 
@@ -88,10 +87,18 @@ final class NonOwnerRow {
   boolean isFromSiblingHistory(int slot, GroupId owner, long epoch, long ownEpoch) {
     return epoch < ownEpoch
         && SlotAssignment.followsConfirmation(epoch)
-        && surveys.stream()
-            .anyMatch(survey ->
-                survey.isLatestFor(ownEpoch)
-                    && survey.nonOwnerIds.get(owner.value())
-                    && survey.slots.contains(slot));
+        && isNonOwner(slot, owner, ownEpoch);
+  }
+
+  /**
+   * Returns whether {@code group} reported no copy of {@code slot} in the survey for {@code
+   * ownEpoch}.
+   */
+  boolean isNonOwner(int slot, GroupId group, long ownEpoch) {
+    return surveys.stream()
+        .anyMatch(survey ->
+            survey.isLatestFor(ownEpoch)
+                && survey.nonOwnerIds.get(group.value())
+                && survey.slots.contains(slot));
   }
 }

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -96,7 +97,10 @@ final class OwnershipConfirmer {
     // Another group may have been copied after further moves of these slots.
     SlotSet slots = own.getOwnedSlots();
     keyspace.setOwnership(
-        own.assignSlots(slots, own.getHighestEpoch(slots) + EPOCH_INCREMENT, null)
+        own.assignSlots(
+                slots,
+                SlotAssignment.setVerified(own.getHighestEpoch(slots) + EPOCH_INCREMENT, true),
+                null)
             .withNeedsConfirmation(false),
         slots);
   }
@@ -180,7 +184,7 @@ final class OwnershipConfirmer {
         Exporter.abortMove(
             context, move, "group %s has started a new history".formatted(context.group));
       } else if (reports.stream().anyMatch(report -> supersedesImport(report, move))) {
-        Importer.discardImport(keyspace, move.id());
+        endSupersededImport(keyspace, move, reports);
       }
     }
     yielded.forEach((part, slots) ->
@@ -201,12 +205,48 @@ final class OwnershipConfirmer {
             requireNonNull(survey),
             reports,
             findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT);
-    keyspace.setOwnership(own.assignSlots(kept, epoch, null).withNeedsConfirmation(false), kept);
+    SlotSet disputed = disputeMonitor.addReports(kept, reports);
+    SlotSet verified =
+        requireNonNull(survey).hasSkippedLostGroup()
+            ? SlotSet.EMPTY
+            : kept.subtract(own.getUnverifiedSlots()).subtract(disputed);
+    keyspace.setOwnership(
+        own.assignSlots(kept, SlotAssignment.setVerified(epoch, false), null)
+            .assignSlots(verified, SlotAssignment.setVerified(epoch, true), null)
+            .withNeedsConfirmation(false),
+        kept);
     nonOwnerRow.writeWithSurvey(keyspace, kept, epoch, reports);
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
     context.reservedVersion = 0;
-    disputeMonitor.addReports(kept, reports);
     context.runAfterCommit(() -> {});
+  }
+
+  /** Retains a complete copy if an unverified epoch leaves open whether any owner continues it. */
+  private void endSupersededImport(
+      KeyspaceWriter keyspace, SlotMove move, List<MoveReply.Report> reports) {
+    boolean isVerified =
+        SlotAssignment.isVerified(move.epoch())
+            && reports.stream()
+                .noneMatch(
+                    report -> report.ownership().getUnverifiedSlots().intersects(move.slots()));
+    boolean isUnreleased =
+        reports.stream()
+            .filter(report -> report.group().equals(move.peer()))
+            .anyMatch(report ->
+                report
+                    .ownership()
+                    .selectSlots(
+                        assignment -> assignment.isOwned() && assignment.epoch() < move.epoch())
+                    .containsAll(move.slots()));
+    if (move.step() != SlotMove.Step.READY || isVerified || isUnreleased) {
+      Importer.discardImport(keyspace, move.id());
+    } else {
+      SlotTransfers.removeMove(keyspace, move);
+      SlotTransfers.putMove(
+          keyspace,
+          SlotMove.createYield(
+              context.port.drawMoveId(), move.slots(), move.peer(), move.epoch(), move.epoch()));
+    }
   }
 
   /** Returns the version after which the confirmed history continues. */
@@ -254,17 +294,31 @@ final class OwnershipConfirmer {
   private Map<Yield, SlotSet> findYieldedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
     Map<Integer, Claim> claimsBySlot = new TreeMap<>();
     Map<Integer, Claim> newerRowsBySlot = new TreeMap<>();
-    BiConsumer<SlotRange, Claim> addClaim =
-        (range, claim) -> {
-          for (int slot = range.first(); slot <= range.last(); slot++) {
-            if (own.ownsSlot(slot) && outranksOwner(claim, slot, own.getEpoch(slot))) {
-              (claim.evidence == Evidence.NEWER_ROWS ? newerRowsBySlot : claimsBySlot)
-                  .merge(slot, claim, Claim::chooseStronger);
-            }
-          }
-        };
+    BitSet unorderedSlots = new BitSet();
     Stream.concat(reports.stream(), unsolicitedReports.values().stream())
-        .forEach(report -> visitClaims(report, addClaim));
+        .forEach(report ->
+            visitClaims(
+                report,
+                (range, claim) -> {
+                  for (int slot = range.first(); slot <= range.last(); slot++) {
+                    long ownEpoch = own.getEpoch(slot);
+                    if (own.ownsSlot(slot) && outranksOwner(claim, slot, ownEpoch)) {
+                      (claim.evidence == Evidence.NEWER_ROWS ? newerRowsBySlot : claimsBySlot)
+                          .merge(slot, claim, Claim::chooseStronger);
+                      if (!SlotAssignment.isVerified(ownEpoch)
+                          && !nonOwnerRow.isNonOwner(slot, report.group(), ownEpoch)) {
+                        unorderedSlots.set(slot);
+                      }
+                    }
+                  }
+                }));
+    // The higher epoch may belong to an older copy, which a yield would let its group serve.
+    unorderedSlots.stream()
+        .filter(slot -> reports.stream().anyMatch(report -> report.ownership().acceptsSlot(slot)))
+        .forEach(slot -> {
+          claimsBySlot.remove(slot);
+          newerRowsBySlot.remove(slot);
+        });
     claimsBySlot.values().removeIf(claim -> claim.group.equals(context.group));
     // The epoch stays, so that the release of the newer rows does not count as acquired here.
     newerRowsBySlot.forEach((slot, claim) ->
@@ -280,7 +334,7 @@ final class OwnershipConfirmer {
   }
 
   /**
-   * Two unconfirmed owners compare the same values, so exactly one of them yields. A confirmed
+   * Two unconfirmed owners compare the same values, so at most one of them yields. A confirmed
    * owner without a higher epoch may be a lost group, unless its slots are from a sibling history.
    * Then both keep their rows, and the {@link DisputeMonitor} applies.
    */

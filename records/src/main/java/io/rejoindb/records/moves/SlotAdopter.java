@@ -142,7 +142,13 @@ final class SlotAdopter {
             reports,
             SlotAssignment.computeAdoptionEpoch(
                 OwnershipConfirmer.findHighestEpoch(context, reports, slots)));
-    SlotTransfers.acquireSlots(context, keyspace, slots, epoch, keyCount);
+    boolean isVerified =
+        !survey.hasSkippedLostGroup()
+            && moves.stream().allMatch(move -> SlotAssignment.isVerified(move.getRowEpoch()))
+            && Stream.concat(Stream.of(own), reports.stream().map(MoveReply.Report::ownership))
+                .noneMatch(ownership -> ownership.getUnverifiedSlots().intersects(slots));
+    SlotTransfers.acquireSlots(
+        context, keyspace, slots, SlotAssignment.setVerified(epoch, isVerified), keyCount);
     nonOwnerRow.writeWithSurvey(keyspace, slots, epoch, reports);
     reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
     SlotRows.raiseLastVersion(keyspace, context.reservedVersion);
