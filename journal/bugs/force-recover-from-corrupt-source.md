@@ -8,7 +8,7 @@ The intact member set its data aside for the forced history. The copy then found
 **Cause.** `ForcedRecovery.start` did not verify the source's store, as a donor does, before the others gave up their data.
 
 **Fix.** The first request starts a verification of the store and the log, and is rejected. The command repeats it, as it does while a log is copied, and a request within a minute of a success starts the history.
-A corrupt source sets its data aside, and the command takes the next best log. Starting the history when the verification ends was rejected: the operator may have interrupted the command long before.
+A corrupt source sets its data aside, and the command takes the next best log, [if the operator accepts a shorter one](last-survivor-sets-its-log-aside.md). Starting the history when the verification ends was rejected: the operator may have interrupted the command long before.
 
 **A first version rejected any corrupt file.** An independent test of it showed that a sole survivor then gave up its data for a segment that its store had flushed, or for a blob file although its log began at index 1.
 Such a segment is now dropped, and such a log is kept from compaction and copied. A member with the same log is preferred to the latter, because the corrupt store may fail during the copy.
@@ -19,4 +19,4 @@ Such a segment is now dropped, and such a log is kept from compaction and copied
 
 **Tests.** `CorruptRecoverySourceTest` and `RecoverySourceTest`.
 
-**Still open.** A sole survivor sets its data aside whenever another read finds a corrupt store before the recovery is forced, even if its log is whole. With a flipped bit in a blob file, that happened within seconds of the start in 3 of 5 runs, two of them before this fix.
+Reads before the command [had the same effect](last-survivor-sets-its-log-aside.md).

@@ -247,7 +247,8 @@ public final class FakeCluster implements ProcessGateway {
                 process.traffic,
                 process.usage,
                 process.configuration,
-                process.slots));
+                process.slots,
+                null));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.identity.VolumeRoot;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogRange;
@@ -38,6 +39,31 @@ record DataDirectory(Disk disk, String path) {
 
   String getStorePath() {
     return Disk.join(path, "store");
+  }
+
+  /** Durably renames the closed store, and deletes one that was set aside earlier. */
+  void setStoreAside() throws IOException {
+    disk.deleteRecursively(getSetAsideStorePath());
+    disk.rename(getStorePath(), getSetAsideStorePath());
+    disk.syncDirectory(path);
+  }
+
+  /** Like {@link #findStorePath}, but creates an empty store after {@link #setStoreAside}. */
+  String findOrCreateStorePath() throws IOException {
+    try {
+      return findStorePath();
+    } catch (CorruptDataException missing) {
+      if (!disk.isDirectory(getSetAsideStorePath())) {
+        throw missing;
+      }
+      disk.createDirectory(getStorePath());
+      disk.syncDirectory(path);
+      return getStorePath();
+    }
+  }
+
+  private String getSetAsideStorePath() {
+    return Disk.join(path, VolumeRoot.SET_ASIDE_PREFIX + "store");
   }
 
   /**

@@ -83,7 +83,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       throws IOException {
     DiscardedStore discarded = DiscardedStore.readMarker(directory);
     if (discarded == null) {
-      String path = directory.findStorePath();
+      String path = directory.findOrCreateStorePath();
       AppliedState applied = stores.checkBeforeOpen(directory.disk(), path);
       // A crash leaves unreferenced files that the log can replace. After damage to the store's
       // metadata they may be the only copy of their entries.

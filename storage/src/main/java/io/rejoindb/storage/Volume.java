@@ -46,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  * thread. {@link #installImage} excludes the first, second and fourth group.
  *
  * <p>After a {@link DiskFullException} the call may be repeated. After a {@link
- * CorruptDataException} the host calls {@link #setDataAside}, closes the volume and opens it again.
- * An {@link ImageUnavailableException} ends only the transfer. Any other failure is fatal.
+ * CorruptDataException} the host calls {@link #setCorruptDataAside}, closes the volume and opens it
+ * again. An {@link ImageUnavailableException} ends only the transfer. Any other failure is fatal.
  */
 public final class Volume implements ImageProvider, Closeable {
   private static final String RECOVERY_PIN = "recovery";
@@ -140,6 +140,11 @@ public final class Volume implements ImageProvider, Closeable {
   /** Returns the corruption for which {@link #open} set the data aside, or null. */
   public @Nullable String getCorruptionFoundAtOpen() {
     return root.getCorruption();
+  }
+
+  /** Returns the corrupt log that this volume's data has replaced, or null. */
+  public @Nullable CorruptLog readCorruptLog() throws IOException {
+    return CorruptLog.readRecord(disk, root.getIdentity());
   }
 
   public void saveState(DurableState state) throws IOException {
@@ -499,6 +504,39 @@ public final class Volume implements ImageProvider, Closeable {
     root.setDataAside();
   }
 
+  /**
+   * Does what {@link #setDataAside} does, and records the log's end. Without a leader the log may
+   * be the last copy: if it is intact from index 1, only the store is set aside, and the volume
+   * then equals one whose process ended before the first flush. Only {@link #close} may follow.
+   *
+   * @param hasLeader whether the group has a serving leader, which can replace the data
+   */
+  public void setCorruptDataAside(boolean hasLeader) throws IOException {
+    if (!hasLeader && canRebuildStore()) {
+      close();
+      new DataDirectory(disk, root.getIdentity().getDataDirectory()).setStoreAside();
+    } else {
+      CorruptLog.saveRecord(disk, root.getIdentity(), data.log().getRange().getLastPosition());
+      setDataAside();
+    }
+  }
+
+  /** A store that has applied nothing is not rebuilt, so that corruption cannot cause a loop. */
+  private boolean canRebuildStore() throws IOException {
+    if (closed
+        || data.log().getRange().base().index().isAfter(LogIndex.ZERO)
+        || !data.summary().hasStore()
+        || data.store().getAppliedState().position().equals(LogPosition.ZERO)) {
+      return false;
+    }
+    try {
+      data.log().verifySegments(() -> false);
+      return true;
+    } catch (CorruptDataException _) {
+      return false;
+    }
+  }
+
   /** Closes the log and the store. It does not release the disk's lock. */
   @Override
   public void close() throws IOException {
@@ -598,13 +636,18 @@ public final class Volume implements ImageProvider, Closeable {
 
     @Override
     public OpenData open(String path) throws IOException {
-      return OpenData.open(
-          new DataDirectory(disk, path),
-          getState(),
-          stores,
-          options.log(),
-          nextSaltSeed.incrementAndGet(),
-          openExecutor);
+      try {
+        return OpenData.open(
+            new DataDirectory(disk, path),
+            getState(),
+            stores,
+            options.log(),
+            nextSaltSeed.incrementAndGet(),
+            openExecutor);
+      } catch (CorruptDataException corrupt) {
+        CorruptLog.saveRecord(disk, root.getIdentity(), null);
+        throw corrupt;
+      }
     }
   }
 }

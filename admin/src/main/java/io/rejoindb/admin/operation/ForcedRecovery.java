@@ -136,6 +136,7 @@ public final class ForcedRecovery {
         continue;
       }
       GroupView.Responder source = findBestLog(view);
+      check.refuseLaterCorruptLog(source);
       GroupView.Responder recipient = findRecipient(view, source);
       RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
       RequestResult result =
@@ -150,7 +151,8 @@ public final class ForcedRecovery {
                 recipient.getEpoch() + (recipient.report().forcing() ? 0 : 1),
                 "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
                         .formatted(group, source.name(), source.report().lastPosition().index())
-                    + describeMissingLogs(view));
+                    + describeMissingLogs(view)
+                    + check.describeLaterCorruptLogs(source));
         if (waitForNewHistory(group, recipient, accepted.firstNewEpoch, poller)) {
           return accepted.detail;
         }

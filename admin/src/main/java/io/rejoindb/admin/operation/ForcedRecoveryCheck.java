@@ -7,6 +7,8 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides from one round of answers whether a forced recovery may start: no better log can still
@@ -85,6 +88,53 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
     return Optional.of(
         "group %s, which is not known to need a forced recovery: %s %s"
             .formatted(view.group(), status.reason(), status.advice()));
+  }
+
+  /**
+   * Throws if an unnamed member has set aside a log that may be later than that of {@code source}.
+   */
+  void refuseLaterCorruptLog(GroupView.Responder source) {
+    for (GroupView.Responder responder : view.getResponders()) {
+      String description = describeLaterCorruptLog(responder, source);
+      if (!description.isEmpty() && !lostMembers.contains(responder.name())) {
+        throw new AdminException(
+            "the best intact log of group %s, that of %s, ends at index %s.%s To recover without its later writes, pass --lost-member %s"
+                .formatted(
+                    view.group(),
+                    source.name(),
+                    source.report().lastPosition().index(),
+                    description,
+                    responder.name()));
+      }
+    }
+  }
+
+  /** Returns a sentence, after a space, for each corrupt log that may have later writes. */
+  String describeLaterCorruptLogs(GroupView.Responder source) {
+    return view.getResponders().stream()
+        .map(responder -> describeLaterCorruptLog(responder, source))
+        .collect(Collectors.joining());
+  }
+
+  private static String describeLaterCorruptLog(
+      GroupView.Responder responder, GroupView.Responder source) {
+    ProcessStatus.SetAsideLog log =
+        Objects.requireNonNull(responder.observation().status()).corruptLog();
+    if (log == null) {
+      return "";
+    }
+    History history = source.report().history();
+    LogPosition last = log.lastPosition();
+    if (last != null && history != null && history.id().equals(log.historyId())) {
+      return last.isAfter(source.report().lastPosition())
+          ? " %s has set corrupt data aside, with a later log up to index %s."
+              .formatted(responder.name(), last.index())
+          : "";
+    }
+    // The positions cannot be compared. A member that has a log again got it from a later leader.
+    return responder.core().membership() == null
+        ? " %s has set corrupt data aside, which may have a later log.".formatted(responder.name())
+        : "";
   }
 
   /** The obstacle of a shorter log may predate the start of {@code source}. */

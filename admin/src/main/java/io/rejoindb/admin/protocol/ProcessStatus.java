@@ -1,6 +1,8 @@
 package io.rejoindb.admin.protocol;
 
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param usage null until it has been measured, and from release 0.1.0
  * @param configuration null from release 0.1.0
  * @param slots null from a witness, and from release 0.1.0
+ * @param corruptLog null unless the volume's data has replaced corrupt data, and from earlier
+ *     builds
  */
 public record ProcessStatus(
     MemberName name,
@@ -26,7 +30,8 @@ public record ProcessStatus(
     @Nullable RecentTraffic traffic,
     @Nullable ResourceUsage usage,
     @Nullable ProcessConfiguration configuration,
-    @Nullable SlotsReport slots) {
+    @Nullable SlotsReport slots,
+    @Nullable SetAsideLog corruptLog) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,
@@ -43,6 +48,9 @@ public record ProcessStatus(
 
   /** The progress of a snapshot that the process copies. The size is 0 until it is known. */
   public record SnapshotCopy(MemberName source, long copiedBytes, long sizeBytes) {}
+
+  /** A log that was set aside. Each component is null if it could not be read. */
+  public record SetAsideLog(@Nullable HistoryId historyId, @Nullable LogPosition lastPosition) {}
 
   public ProcessStatus {
     cores = List.copyOf(cores);

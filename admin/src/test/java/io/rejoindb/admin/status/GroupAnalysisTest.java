@@ -86,6 +86,7 @@ class GroupAnalysisTest {
             null,
             null,
             null,
+            null,
             null);
     List<Observation> observations =
         Stream.concat(

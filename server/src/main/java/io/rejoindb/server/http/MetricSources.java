@@ -8,6 +8,7 @@ import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.server.volume.VolumeVerifier;
+import io.rejoindb.storage.CorruptLog;
 import java.util.Optional;
 
 /** The counters of a process's parts. A part that does not exist at present gives nothing. */
@@ -35,6 +36,10 @@ public interface MetricSources {
   }
 
   default Optional<VolumeVerifier> findVolumeVerifier() {
+    return Optional.empty();
+  }
+
+  default Optional<CorruptLog> findCorruptLog() {
     return Optional.empty();
   }
 

@@ -66,7 +66,11 @@ final class NodeInspector {
         metricSources.findRecentTraffic().orElse(null),
         resourceMonitor.findUsage().orElse(null),
         getConfiguration(),
-        findSlotsReport());
+        findSlotsReport(),
+        metricSources
+            .findCorruptLog()
+            .map(log -> new ProcessStatus.SetAsideLog(log.historyId(), log.lastPosition()))
+            .orElse(null));
   }
 
   private @Nullable SlotsReport findSlotsReport() {

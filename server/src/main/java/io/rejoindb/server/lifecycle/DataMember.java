@@ -49,6 +49,7 @@ import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.server.volume.VolumeVerifier;
+import io.rejoindb.storage.CorruptLog;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.LocalDisk;
@@ -85,6 +86,7 @@ final class DataMember implements Member {
   private volatile @Nullable Core core;
 
   private volatile @Nullable ThreadedReplicaStorage latestStorage;
+  private volatile @Nullable CorruptLog corruptLog;
   private boolean drained;
 
   DataMember(Node node) {
@@ -187,9 +189,10 @@ final class DataMember implements Member {
             node.getBlockingExecutor());
     try {
       Gossip.validateGroupCount(disk, node.getConfig().getLayout());
-    } catch (ConfigException mismatch) {
+      corruptLog = volume.readCorruptLog();
+    } catch (ConfigException | IOException failure) {
       try (volume) {
-        throw mismatch;
+        throw failure;
       }
     }
     ThreadPriorities.lowerPrioritiesSoon();
@@ -210,7 +213,8 @@ final class DataMember implements Member {
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
     core = newCore;
     latestStorage = storage;
-    storage.startScrubbing(node.getConfig().get(Settings.SCRUB_INTERVAL));
+    storage.startScrubbing(
+        node.getConfig().get(Settings.SCRUB_INTERVAL), () -> node.getView(group).leader() != null);
     moveHost.attachVolume(disk);
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmth();
@@ -226,6 +230,11 @@ final class DataMember implements Member {
   @Override
   public Optional<VolumeVerifier> findVolumeVerifier() {
     return Optional.ofNullable(latestStorage).map(ThreadedReplicaStorage::getVerifier);
+  }
+
+  @Override
+  public Optional<CorruptLog> findCorruptLog() {
+    return Optional.ofNullable(corruptLog);
   }
 
   @Override
@@ -314,6 +323,12 @@ final class DataMember implements Member {
     public void setDataAside() throws IOException {
       closed = true;
       storage.setDataAsideAndClose();
+    }
+
+    @Override
+    public void setCorruptDataAside(boolean hasLeader) throws IOException {
+      closed = true;
+      storage.setCorruptDataAsideAndClose(hasLeader);
     }
 
     @Override

@@ -16,6 +16,11 @@ interface Member extends MetricSources {
   interface OpenVolume extends Closeable {
     /** Stops the storage and durably gives up the volume's data. Only {@link #close} follows. */
     void setDataAside() throws IOException;
+
+    /** Like {@link #setDataAside}, but may keep an intact log unless {@code hasLeader}. */
+    default void setCorruptDataAside(boolean hasLeader) throws IOException {
+      setDataAside();
+    }
   }
 
   /** Opens a new generation on the volume, and starts the cores. */

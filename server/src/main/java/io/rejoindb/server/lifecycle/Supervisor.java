@@ -177,18 +177,26 @@ final class Supervisor {
     node.setDiskFullReason(null);
     try (Member.OpenVolume volume = member.openVolume(disk)) {
       Signal signal;
+      boolean hasLeader;
       try {
         node.setState(Phase.RUNNING, "");
         while ((signal = pollSignal()) == null) {
           disk.checkAttached();
         }
+        // Stopping the cores clears their views.
+        hasLeader =
+            node.getGroups().stream().allMatch(group -> node.getView(group).leader() != null);
         handOverIfStopping(signal);
       } finally {
         node.getCoreHost().stopCores();
       }
       if (signal instanceof Signal.Rebuild rebuild) {
         node.setState(Phase.STARTING, rebuild.cause(), rebuild.detail());
-        volume.setDataAside();
+        if (rebuild.cause() == LifecycleEvent.VOLUME_CORRUPT) {
+          volume.setCorruptDataAside(hasLeader);
+        } else {
+          volume.setDataAside();
+        }
       }
       return signal;
     } finally {

@@ -19,7 +19,7 @@ public interface StorageListener {
 
   /**
    * The volume's data is corrupt, and no further callback runs. The host drops the core, calls
-   * {@link ThreadedReplicaStorage#setDataAsideAndClose}, and opens the volume again.
+   * {@link ThreadedReplicaStorage#setCorruptDataAsideAndClose}, and opens the volume again.
    */
   void onCorruption(CorruptDataException corruption);
 

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,9 +102,12 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     return imageServer;
   }
 
-  /** Verifies the volume in the background, with a pause of {@code interval} between passes. */
-  public void startScrubbing(Duration interval) {
-    scrubber.start(interval);
+  /**
+   * Verifies the volume in the background, with a pause of {@code interval} between passes, while
+   * {@code hasLeader} says that a leader could replace corrupt data.
+   */
+  public void startScrubbing(Duration interval, BooleanSupplier hasLeader) {
+    scrubber.start(interval, hasLeader);
   }
 
   public VolumeVerifier getVerifier() {
@@ -246,6 +250,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     stopThreads();
     try (volume) {
       volume.setDataAside();
+    }
+  }
+
+  /** Like {@link #setDataAsideAndClose}, for {@link Volume#setCorruptDataAside}. */
+  public void setCorruptDataAsideAndClose(boolean hasLeader) throws IOException {
+    stopThreads();
+    try (volume) {
+      volume.setCorruptDataAside(hasLeader);
     }
   }
 

@@ -46,7 +46,7 @@ public final class ThreadedWitnessStorage implements Closeable {
 
   /** Verifies the volume in the background, with a pause of {@code interval} between passes. */
   public void startScrubbing(Duration interval) {
-    scrubber.start(interval);
+    scrubber.start(interval, () -> true);
   }
 
   /** Returns whether the files were read and intact, and repairs them if not. Saves wait for it. */

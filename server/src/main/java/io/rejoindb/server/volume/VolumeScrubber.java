@@ -1,5 +1,6 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
@@ -10,9 +11,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Verifies a volume's files periodically, so that damage to idle data is found. Thread-safe. */
 final class VolumeScrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolumeScrubber.class);
+
   /** The pause after a file, as a multiple of the time that it took. */
   private static final int PAUSE_FACTOR = 49;
 
@@ -31,6 +36,7 @@ final class VolumeScrubber {
   private final Pass pass;
   private final ExecutorService executor = BackgroundThreads.createExecutor("volume-scrubber", 1);
   private volatile CompletableFuture<Boolean> timer = new CompletableFuture<>();
+  private volatile BooleanSupplier isReplaceable = () -> false;
 
   /** Confined to {@link #executor}. */
   private long pauseEndNanos;
@@ -40,8 +46,14 @@ final class VolumeScrubber {
     this.pass = pass;
   }
 
-  /** Starts the passes. The first is early, for processes that restart within {@code interval}. */
-  void start(Duration interval) {
+  /**
+   * Starts the passes. The first is early, for processes that restart within {@code interval}.
+   *
+   * @param isReplaceable whether corrupt data can be replaced now. If not, the volume may be the
+   *     last copy, so a pass is postponed and its result is ignored.
+   */
+  void start(Duration interval, BooleanSupplier isReplaceable) {
+    this.isReplaceable = isReplaceable;
     schedulePass(drawShortDelay(interval), interval);
   }
 
@@ -67,11 +79,20 @@ final class VolumeScrubber {
   private void runPass(Duration interval) throws IOException {
     pauseEndNanos = System.nanoTime();
     try {
-      pass.verifyFiles(this::pauseUnlessStopped);
-      schedulePass(interval, interval);
+      if (isReplaceable.getAsBoolean()) {
+        pass.verifyFiles(this::pauseUnlessStopped);
+        schedulePass(interval, interval);
+        return;
+      }
     } catch (DiskFullException | ImageUnavailableException _) {
-      schedulePass(drawShortDelay(interval), interval);
+      // The pass is repeated.
+    } catch (CorruptDataException corrupt) {
+      if (isReplaceable.getAsBoolean()) {
+        throw corrupt;
+      }
+      LOGGER.warn("Keeping corrupt data while the group has no leader: {}", corrupt.getMessage());
     }
+    schedulePass(drawShortDelay(interval), interval);
   }
 
   /** Returns whether the storage has stopped. */

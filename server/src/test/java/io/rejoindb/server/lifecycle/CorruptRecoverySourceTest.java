@@ -1,10 +1,12 @@
 package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code force-recover} with two survivors, of which the one with the best log is corrupt. */
 class CorruptRecoverySourceTest {
-  private static final String BLOB_VALUE =
+  static final String BLOB_VALUE =
       RandomGenerator.getDefault()
           .ints(2L * RocksStateStore.MIN_BLOB_BYTES, 'a', 'z')
           .mapToObj(Character::toString)
@@ -39,7 +41,7 @@ class CorruptRecoverySourceTest {
   }
 
   @Test
-  void recoversFromTheIntactSurvivor() throws Exception {
+  void recoversFromTheIntactSurvivorOnlyIfTheCorruptOneIsNamed() throws Exception {
     cluster =
         new InProcessCluster(
             directory, new ClusterLayout("t", 1, 5, 0), Map.of("leaders.balance", false));
@@ -62,17 +64,27 @@ class CorruptRecoverySourceTest {
     // Stands for a compaction: an intact log from index 1 would replace the store.
     damageFiles(data.resolve("log"), "*.log", 10);
 
-    List<ForcedRecovery.Outcome> outcomes =
-        new ForcedRecovery(cluster.getAdmin(), Set.of())
-            .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
-
-    assertThat(outcomes.getFirst().detail()).contains("from the log of t-0-1");
+    String laterLog = "t-0-0 has set corrupt data aside, with a later log";
+    assertThatThrownBy(() -> forceRecovery(Set.of())).hasMessageContaining(laterLog);
     cluster.getRun("t-0-0").awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+    cluster.getRun("t-0-0").stop();
+    cluster.start("t-0-0");
+    assertThatThrownBy(() -> forceRecovery(Set.of())).hasMessageContaining("--lost-member t-0-0");
+
+    assertThat(forceRecovery(Set.of(new MemberName("t-0-0"))))
+        .contains("from the log of t-0-1", laterLog);
     cluster.awaitGroup(GroupStatus::healthy);
     assertThat(cluster.execute("GET order")).isEqualTo(BLOB_VALUE);
   }
 
-  private static void damageFiles(Path parent, String glob, long offset) throws IOException {
+  private String forceRecovery(Set<MemberName> lostMembers) {
+    return new ForcedRecovery(cluster.getAdmin(), lostMembers)
+        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {})
+        .getFirst()
+        .detail();
+  }
+
+  static void damageFiles(Path parent, String glob, long offset) throws IOException {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(parent, glob)) {
       for (Path path : paths) {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rwd")) {

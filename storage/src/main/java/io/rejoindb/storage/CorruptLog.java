@@ -1,0 +1,76 @@
+package io.rejoindb.storage;
+
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.storage.disk.ChecksummedFile;
+import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.identity.Identity;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log of data that was set aside for corruption, which a forced recovery must not ignore.
+ *
+ * @param dataNumber the number of the data directory that held the log
+ * @param historyId null if the record itself is corrupt
+ * @param lastPosition null if the log could not be opened
+ */
+public record CorruptLog(
+    long dataNumber, @Nullable HistoryId historyId, @Nullable LogPosition lastPosition) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CorruptLog.class);
+  private static final String FILE_NAME = "corrupt-log";
+  private static final int FORMAT_VERSION = 1;
+
+  /** Durably records the log of {@code identity}, before its data is set aside. */
+  static void saveRecord(Disk disk, Identity identity, @Nullable LogPosition lastPosition)
+      throws IOException {
+    History history = identity.state().history();
+    if (history == null) {
+      return;
+    }
+    try {
+      getFile(disk)
+          .writeValue(
+              new CorruptLog(identity.dataNumber(), history.id(), lastPosition), CorruptLog::write);
+    } catch (DiskFullException full) {
+      // The corrupt data must still stop matching its membership.
+      LOGGER.warn("Cannot write {}", FILE_NAME, full);
+    }
+  }
+
+  /** Returns null unless the data directory of {@code identity} has replaced a corrupt one. */
+  static @Nullable CorruptLog readRecord(Disk disk, Identity identity) throws IOException {
+    long previousNumber = identity.dataNumber() - 1;
+    try {
+      CorruptLog log = getFile(disk).readValue(CorruptLog::read);
+      return log != null && log.dataNumber == previousNumber ? log : null;
+    } catch (CorruptDataException _) {
+      return new CorruptLog(previousNumber, null, null);
+    }
+  }
+
+  private static void write(Encoder out, CorruptLog log) {
+    out.writeLong(log.dataNumber);
+    out.writeNullable(log.historyId, ValueCodec::writeHistoryId);
+    out.writeNullable(log.lastPosition, ValueCodec::writePosition);
+  }
+
+  private static CorruptLog read(Decoder in) {
+    return new CorruptLog(
+        in.readLong(),
+        in.readNullable(ValueCodec::readHistoryId),
+        in.readNullable(ValueCodec::readPosition));
+  }
+
+  private static ChecksummedFile getFile(Disk disk) {
+    return new ChecksummedFile(disk, Disk.ROOT, FILE_NAME, FORMAT_VERSION);
+  }
+}
