@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -82,6 +85,50 @@ class RecoverySourceTest {
     subject.stores.isCorrupt = true;
 
     assertCorrupt(false);
+  }
+
+  @Test
+  void rebuildsOnlyTheStoreWithoutALeader() throws IOException {
+    subject.stores.current.requestFlush();
+
+    subject.volume.setCorruptDataAside(false);
+    subject.reopen();
+
+    assertThat(subject.volume.getLogSummary().appliedIndex()).isEqualTo(LogIndex.ZERO);
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(directory.resolve("data-1/set-aside-store")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "compacted log", "corrupt log"})
+  void recordsTheLogIfItIsSetAsideToo(String cause) throws IOException {
+    subject.stores.current.requestFlush();
+    if (cause.equals("compacted log")) {
+      subject.volume.runMaintenance();
+    } else if (cause.equals("corrupt log")) {
+      damageFirstSegment();
+    }
+
+    subject.volume.setCorruptDataAside(cause.equals("leader"));
+    subject.reopen();
+
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition)
+        .isEqualTo(ENTRIES.getLast().position());
+  }
+
+  @Test
+  void recordsALogThatCannotBeOpenedUntilTheDataIsReplacedAgain() throws IOException {
+    subject.disk.deleteRecursively("data-1/log");
+
+    subject.reopen();
+    assertThat(subject.volume.readCorruptLog()).isNotNull();
+
+    subject.volume.setDataAside();
+    subject.reopen();
+    assertThat(subject.volume.readCorruptLog()).isNull();
   }
 
   private void assertCorrupt(boolean requiresStore) {
