@@ -24,3 +24,6 @@ A member that had set its data aside looked like one on an empty volume.
 **Tests.** `LastSurvivorTest` and `CorruptRecoverySourceTest`.
 
 **Still open.** A store that cannot be opened is set aside with its log, even a whole one (`LastSurvivorTest.keepsItsLogWhenTheStoreCannotBeOpened`). At that point no member knows of a leader.
+An attempt rebuilt the store in `OpenData.open` whenever the log was intact from index 1. It recovered every record in that test, but failed `VolumeTest.aCorruptStoreIsSetAside` and `DamagedStoreTest.missingOrTruncatedBlobFileIsFoundAtOpen`:
+it also changes healthy groups, where a volume that fails at its start must match no membership (P5). A copy whose files are from different moments can look the same, and its log may lack acknowledged entries.
+It was not kept. The next attempt is to let `force-recover` copy a whole log from `set-aside-N`, as it copies a donor's.
