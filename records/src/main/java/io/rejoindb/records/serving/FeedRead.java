@@ -94,6 +94,7 @@ final class FeedRead {
     }
     BatchBuilder batch = new BatchBuilder(cursor, arguments.copySlot(), memory);
     batch.setCheckpoint(snapshot);
+    context.heldCopySnapshot().readPage(batch);
     queryEntries(batch);
   }
 
@@ -183,6 +184,9 @@ final class FeedRead {
     long batchingNanos =
         Math.min(BATCHING_NANOS, arguments.blockNanos()) - (loop.getNanos() - startNanos);
     if (batch.isFull()) {
+      if (batch.isCopying() && commitIndex.isAfter(batch.getLastIndex())) {
+        context.heldCopySnapshot().holdIfAbsent(context.store());
+      }
       finishBatch(batch);
     } else if (batch.needsEntries(commitIndex)) {
       queryEntries(batch);

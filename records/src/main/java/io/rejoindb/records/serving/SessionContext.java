@@ -22,6 +22,7 @@ record SessionContext(
     RowStore store,
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
+    HeldCopySnapshot heldCopySnapshot,
     AtomicReference<@Nullable Timeline> committedTimeline,
     TaskLoop writerLoop,
     Workers workers,
