@@ -94,7 +94,6 @@ final class FeedRead {
     }
     BatchBuilder batch = new BatchBuilder(cursor, arguments.copySlot(), memory);
     batch.setCheckpoint(snapshot);
-    context.heldCopySnapshot().readPage(batch);
     queryEntries(batch);
   }
 
@@ -184,9 +183,6 @@ final class FeedRead {
     long batchingNanos =
         Math.min(BATCHING_NANOS, arguments.blockNanos()) - (loop.getNanos() - startNanos);
     if (batch.isFull()) {
-      if (batch.isCopying() && commitIndex.isAfter(batch.getLastIndex())) {
-        context.heldCopySnapshot().holdIfAbsent(context.store());
-      }
       finishBatch(batch);
     } else if (batch.needsEntries(commitIndex)) {
       queryEntries(batch);

@@ -91,7 +91,6 @@ public final class RequestService {
                 store,
                 applySignal,
                 new OwnershipCache(),
-                new HeldCopySnapshot(),
                 new AtomicReference<>(),
                 writerLoop,
                 workers,
@@ -114,7 +113,6 @@ public final class RequestService {
       activeSession = null;
       ended.executor.stop();
       ended.context.applySignal().close();
-      ended.context.heldCopySnapshot().release();
       ended.context.store().releaseCache();
     }
   }

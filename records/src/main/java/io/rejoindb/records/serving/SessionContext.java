@@ -22,7 +22,6 @@ record SessionContext(
     RowStore store,
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
-    HeldCopySnapshot heldCopySnapshot,
     AtomicReference<@Nullable Timeline> committedTimeline,
     TaskLoop writerLoop,
     Workers workers,
