@@ -10,6 +10,7 @@ import io.rejoindb.records.memory.MemoryBudget;
 import io.rejoindb.records.serving.RequestService;
 import io.rejoindb.server.transport.NettyTaskLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Serves a leader's {@link RequestMirror} like a client, on an event loop and within a memory
@@ -22,6 +23,12 @@ public final class ShadowFrontend {
   private static final long REPLY_BYTES_PER_SECOND = 16 << 20;
 
   private static final long MAX_REPLY_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * After this long at the rate limit, the connection is closed, and the leader opens another. That
+   * discards the requests in the socket buffers, whose replies could take hours.
+   */
+  private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final FrontendContext context;
 
@@ -55,7 +62,8 @@ public final class ShadowFrontend {
         () -> {
           channel
               .pipeline()
-              .addLast(new ReplySink(loop), new ClientConnection(context, loop, channel, 0));
+              .addLast(
+                  new ReplySink(loop::getNanos), new ClientConnection(context, loop, channel, 0));
           if (channel.isOpen()) {
             channel.pipeline().remove(EarlyInput.class);
           }
@@ -67,25 +75,31 @@ public final class ShadowFrontend {
     return context.loops().sumMetrics();
   }
 
-  private static final class ReplySink extends ChannelOutboundHandlerAdapter {
-    private final ConnectionLoop loop;
+  static final class ReplySink extends ChannelOutboundHandlerAdapter {
+    private final LongSupplier clock;
     private long idleNanos;
+    private long busyNanos;
 
-    ReplySink(ConnectionLoop loop) {
-      this.loop = loop;
-      idleNanos = loop.getNanos();
+    ReplySink(LongSupplier clock) {
+      this.clock = clock;
+      idleNanos = clock.getAsLong();
     }
 
     @Override
     public void write(
         ChannelHandlerContext handlerContext, Object message, ChannelPromise promise) {
       ByteBuf replies = (ByteBuf) message;
-      long nowNanos = loop.getNanos();
-      long delayNanos =
-          Math.max(0, idleNanos - nowNanos)
-              + TimeUnit.SECONDS.toNanos(replies.readableBytes()) / REPLY_BYTES_PER_SECOND;
+      long nowNanos = clock.getAsLong();
+      // busyNanos grows only while the replies take over two thirds of the rate limit.
+      busyNanos = Math.max(0, busyNanos - 2 * Math.max(0, nowNanos - idleNanos));
+      long replyNanos = TimeUnit.SECONDS.toNanos(replies.readableBytes()) / REPLY_BYTES_PER_SECOND;
+      busyNanos += replyNanos;
+      long delayNanos = Math.max(0, idleNanos - nowNanos) + replyNanos;
       idleNanos = nowNanos + delayNanos;
       replies.release();
+      if (busyNanos > MAX_BUSY_NANOS) {
+        handlerContext.executor().execute(handlerContext::close);
+      }
       if (delayNanos <= MAX_REPLY_BURST_NANOS) {
         // Not within this call: a socket completes no write before the flush.
         handlerContext.executor().execute(promise::trySuccess);
