@@ -82,7 +82,7 @@ public final class ConsensusNetwork {
         new OwnAddressMonitor(
             transport, channel -> addChannel(channel, null), this::publishReachability);
     this.addressConfirmation =
-        new AddressConfirmation(transport, this::publishReachability, problemLog);
+        new AddressConfirmation(transport, this::onConfirmationChanged, problemLog);
     this.clientPortMonitor = new ClientPortMonitor(transport, problemLog);
     this.layout = layout;
     this.problemLog = problemLog;
@@ -246,15 +246,23 @@ public final class ConsensusNetwork {
     return hasDeliveringLink(new MemberAddress(self.name(), self.address()));
   }
 
+  private void onConfirmationChanged() {
+    ownAddressMonitor.verifyRecord();
+    publishReachability();
+  }
+
   private void publishReachability() {
     Reachability current =
         isOwnAddressShared() || ownAddressMonitor.isLost() || clientPortMonitor.isBlocked()
             ? Reachability.UNREACHABLE
             : addressConfirmation.getReachability();
+    if (current == Reachability.REACHABLE && ownAddressMonitor.isRecordUnverified()) {
+      current = Reachability.UNCONFIRMED;
+    }
     if (current != reachability) {
       reachability = current;
       List.copyOf(endpoints.values())
-          .forEach(endpoint -> endpoint.getListener().setReachability(current));
+          .forEach(endpoint -> endpoint.getListener().setReachability(reachability));
     }
   }
 

@@ -41,6 +41,7 @@ final class OwnAddressMonitor {
 
   private boolean isInconclusive;
   private int failureCount;
+  private boolean hasPassedRecordCheck;
 
   OwnAddressMonitor(PeerTransport transport, Consumer<Channel> onConnected, Runnable onChecked) {
     this.transport = transport;
@@ -59,6 +60,26 @@ final class OwnAddressMonitor {
   }
 
   /**
+   * Returns whether no lookup has yet shown that the name has a record, or that DNS is unavailable.
+   * Until then, a new process must not appear more reachable than a leader whose name is lost.
+   */
+  boolean isRecordUnverified() {
+    return !hasPassedRecordCheck && hasHostName(transport.getSelf().address());
+  }
+
+  /** Looks up an unverified name, without waiting for the next check. */
+  void verifyRecord() {
+    if (isRecordUnverified()) {
+      transport
+          .isResolvable(transport.getSelf().address().host())
+          .thenAccept(isResolvable -> {
+            hasPassedRecordCheck |= isResolvable;
+            onChecked.run();
+          });
+    }
+  }
+
+  /**
    * Starts a check, unless the advertised host is an IP address or one is in progress.
    *
    * @param peerAddresses those of the connected peers
@@ -73,7 +94,7 @@ final class OwnAddressMonitor {
         .isResolvable(own.host())
         .thenCompose(
             isResolvable -> isResolvable ? dialOwnAddress() : checkPeerRecords(peerAddresses))
-        .thenAccept(this::finishCheck);
+        .thenAccept(result -> finishCheck(result, !peerAddresses.isEmpty()));
   }
 
   private CompletableFuture<Result> dialOwnAddress() {
@@ -110,8 +131,9 @@ final class OwnAddressMonitor {
         .thenApply(resolvesAny -> resolvesAny ? Result.RECORD_MISSING : Result.NO_FAILURE);
   }
 
-  private void finishCheck(Result result) {
+  private void finishCheck(Result result, boolean hasPeers) {
     isChecking = false;
+    hasPassedRecordCheck |= hasPeers && result != Result.RECORD_MISSING;
     isInconclusive = result == Result.DIAL_FAILED && !hasReachedItself;
     failureCount = result == Result.NO_FAILURE || isInconclusive ? 0 : failureCount + 1;
     onChecked.run();

@@ -154,6 +154,20 @@ class ConsensusNetworkTest {
     await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
   }
 
+  /** A leader that cannot resolve its own name either would hand over to a reachable member. */
+  @Test
+  void isNeverReachableIfOnlyItsPeersResolveItsName() throws Exception {
+    TestCore core = startNamedHost("t-0-0", Map.of("t-0-1.test", LOOPBACK)).attachCore(0);
+    TestCore peer =
+        startNamedHost("t-0-1", Map.of("t-0-0.test", LOOPBACK, "t-0-1.test", LOOPBACK))
+            .attachCore(0);
+    connectCores(peer, core);
+
+    await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
+
+    assertThat(core.wasReachable).isFalse();
+  }
+
   /** As without hairpin routing, the name leads only the peer to the process. */
   @Test
   void asksItsPeersAboutAnAddressThatItCannotReachItself() throws Exception {
@@ -550,6 +564,7 @@ class ConsensusNetworkTest {
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     CoreEndpoint endpoint;
     volatile boolean isLeader;
+    volatile boolean wasReachable;
     volatile Reachability reachability = Reachability.UNCONFIRMED;
 
     TestCore(Host host) {
@@ -587,6 +602,7 @@ class ConsensusNetworkTest {
 
     @Override
     public void setReachability(Reachability reachability) {
+      wasReachable |= reachability == Reachability.REACHABLE;
       this.reachability = reachability;
       if (reachability == Reachability.UNREACHABLE) {
         events.add(new AddressLost());
