@@ -7,9 +7,9 @@
 **Cause.** The import was one queue among those of the connections, so each of its turns waited for a turn of every backlog.
 
 **Partial fix.** The task queues of moves always take their turn among the queues that have just got work, which alternate with the backlogs. Expiry and migration keep their priority.
-A freeze also needed a batch that took under 0.4 s. That limit now rises to 2 s, and faster the slower the batches are.
+A freeze also needed a batch that took under 0.4 s. That limit now rises to 1 s, and faster the slower the batches are.
 
-**Cost.** During a move, an overloaded group gives it up to half of its turns. With such a target, the slots can be frozen for 8 s instead of 1.6 s, and their requests then get `NOTAPPLIED`.
+**Cost.** During a move, an overloaded group gives it up to half of its turns. A limit of 2 s [made freezes refuse requests](long-freeze-refuses-requests.md).
 
 **Open.** The original case, in which the target's replicas share one CPU and the source keeps writing to the slots, still fails: 6 MiB were copied in 45 s, without a freeze.
 A second attempt stopped the target's connections during an import while its oldest unapplied entry was 50 ms old, and raised the lag limit faster. It copied 2 and 7 MiB in two runs, and was removed.

@@ -3,14 +3,19 @@ package io.rejoindb.records;
 import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.records.serving.ServingOptions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves the slot of the tag {@code t}, while one of the two groups has work in other slots. */
@@ -50,24 +55,64 @@ class MoveStarvationTest {
 
   @Test
   @ExpectedToFail(
-      value = "A freeze needs a batch that the target takes within 2 s",
+      value = "A freeze needs a batch that the target takes within 1 s",
       withExceptions = AssertionError.class)
   void moveFinishesIfEachBatchTakesThreeSeconds() {
     assertMoveFinishes(Duration.ofSeconds(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1600})
+  void slowBatchesRefuseNoRequest(int batchMillis) {
+    assertThat(moveWithSlowBatches(_ -> Duration.ofMillis(batchMillis)))
+        .allMatch(MoveStarvationTest::isServedOrRedirected);
+  }
+
+  @Test
+  void freezeEndsBeforeTheHoldTimeoutIfItsLastBatchIsSlower() {
+    List<String> replies =
+        moveWithSlowBatches(isFrozen -> Duration.ofMillis(isFrozen ? 3000 : 350));
+
+    assertThat(replies).allMatch(MoveStarvationTest::isServedOrRedirected);
+  }
+
+  private static boolean isServedOrRedirected(String reply) {
+    return reply.contains("OK") || reply.contains("MOVED");
+  }
+
   private void assertMoveFinishes(Duration batchDuration) {
+    var _ = moveWithSlowBatches(_ -> batchDuration);
+
+    assertThat(isMoved()).isTrue();
+  }
+
+  /**
+   * Returns the replies to writes at the source, which has the server's hold timeout.
+   *
+   * @param getBatchDuration takes whether the slots are frozen
+   */
+  private List<String> moveWithSlowBatches(Function<Boolean, Duration> getBatchDuration) {
     source.call("SET {t} v");
     cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
+    List<SteppedConnection> connections = new ArrayList<>();
 
     for (int round = 0; round < 150 && !isMoved(); round++) {
       List<SteppedCluster.Message> delayed = List.copyOf(cluster.messages);
       cluster.isHeld =
           message -> message.request() instanceof MoveRequest.Copy && !delayed.contains(message);
-      cluster.runFor(batchDuration);
+      cluster.runFor(Duration.ofMillis(10));
+      connections.add(
+          new SteppedConnection(source.replica, null, new FixedLocator(Duration.ofMillis(1_500)))
+              .send("SET {t} v"));
+      boolean isFrozen =
+          source.getOwnership().moves().stream()
+              .anyMatch(move -> move.step() == SlotMove.Step.FROZEN);
+      cluster.runFor(getBatchDuration.apply(isFrozen));
     }
 
-    assertThat(isMoved()).isTrue();
+    cluster.runUntil(
+        () -> connections.stream().noneMatch(connection -> connection.getReplies().isEmpty()));
+    return connections.stream().map(connection -> connection.getReplies().getFirst()).toList();
   }
 
   @Test

@@ -24,7 +24,10 @@ final class Exporter implements CopyStream.Listener {
   /** The slots freeze once the target lags by less than a limit, which rises while it does not. */
   private static final long INITIAL_LAG_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  private static final long MAX_LAG_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_LAG_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Below the server's hold timeout of 1.5 s, after which held requests get NOTAPPLIED. */
+  private static final long MAX_FREEZE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
   /** A lag of several such intervals raises the limit as much as that many batches do. */
   private static final long RAISE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -122,7 +125,7 @@ final class Exporter implements CopyStream.Listener {
       case FROZEN -> resumeStream();
       case RELEASED -> contactTarget();
       // After a thaw, the slots are served for longer than they were frozen.
-      default -> retryAfter(2 * FREEZE_TIMEOUT_FACTOR * lagLimitNanos);
+      default -> retryAfter(2 * getFreezeTimeoutNanos());
     }
   }
 
@@ -358,8 +361,11 @@ final class Exporter implements CopyStream.Listener {
           SlotTransfers.putMove(keyspace, frozen.withStep(SlotMove.Step.EXPORTING));
           raiseLagLimit(1.25);
         };
-    context.writer.scheduleTask(
-        FREEZE_TIMEOUT_FACTOR * lagLimitNanos, () -> context.updateMove(frozen, thaw));
+    context.writer.scheduleTask(getFreezeTimeoutNanos(), () -> context.updateMove(frozen, thaw));
+  }
+
+  private long getFreezeTimeoutNanos() {
+    return Math.min(MAX_FREEZE_TIMEOUT_NANOS, FREEZE_TIMEOUT_FACTOR * lagLimitNanos);
   }
 
   private void raiseLagLimit(double factor) {
