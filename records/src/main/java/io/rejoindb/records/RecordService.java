@@ -270,7 +270,8 @@ public final class RecordService {
               rows,
               slots,
               current::estimateRangeBytes,
-              current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key)));
+              current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key)),
+              SlotSizes.SAMPLE_BYTES);
     }
   }
 

@@ -7,7 +7,11 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.resp.HashSlots;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlotSizesTest {
   private static final int FIRST_SLOT = HashSlots.computeSlot(new byte[] {'a'});
@@ -21,7 +25,7 @@ class SlotSizesTest {
     group.call("SET {a}string " + largeValue);
     group.call("HSET {a}hash field " + largeValue);
 
-    SlotSizes sizes = measureSlots();
+    SlotSizes sizes = measureSlots(0);
 
     assertThat(sizes.getKeyCount(FIRST_SLOT)).isEqualTo(2);
     assertThat(sizes.getSizeBytes(FIRST_SLOT) - 2L * largeValue.length()).isBetween(0L, 500L);
@@ -34,15 +38,50 @@ class SlotSizesTest {
       group.call("SET {%s}%d %s".formatted(index < 100 ? "a" : "b", index, "x".repeat(1000)));
     }
 
-    SlotSizes sizes = measureSlots();
+    SlotSizes sizes = measureSlots(0);
 
     assertThat(sizes.getKeyCount(FIRST_SLOT)).isEqualTo(100);
     assertThat(sizes.getKeyCount(SECOND_SLOT)).isEqualTo(300);
     assertThat(sizes.getSizeBytes(SECOND_SLOT)).isBetween(300_000L, 315_000L);
   }
 
-  private SlotSizes measureSlots() {
+  /** The values are in the record's row, in a blob file, and in chunks. */
+  @ParameterizedTest
+  @ValueSource(ints = {15_000, 30_000, 1 << 20})
+  void largeFirstValuesDoNotInflateTheirSlots(int largeValueBytes) {
+    assertSizesWithLargeFirstValues(largeValueBytes, SlotSizes.SAMPLE_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A large first value is multiplied by the share of its slot that remains unread",
+      withExceptions = AssertionError.class)
+  void largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample() {
+    assertSizesWithLargeFirstValues(1 << 20, 32 << 10);
+  }
+
+  private void assertSizesWithLargeFirstValues(int largeValueBytes, int refinementBytes) {
+    for (String tag : List.of("a", "b")) {
+      for (int index = 0; index < 1000; index++) {
+        group.call("SET {%s}order:%d %s".formatted(tag, index, "x".repeat(100)));
+      }
+    }
+    group.call("SET {a}image " + "x".repeat(largeValueBytes));
+    group.call("HSET {b}image field " + "x".repeat(largeValueBytes));
+
+    SlotSizes sizes = measureSlots(refinementBytes);
+
+    for (int slot : List.of(FIRST_SLOT, SECOND_SLOT)) {
+      assertThat(sizes.getSizeBytes(slot) - largeValueBytes).isBetween(100_000L, 200_000L);
+    }
+  }
+
+  private SlotSizes measureSlots(int refinementBytes) {
     return SlotSizes.measureSlots(
-        group.openSnapshot(), SlotSet.ALL, range -> 700L * group.getRows(range).size(), 0);
+        group.openSnapshot(),
+        SlotSet.ALL,
+        range -> 700L * group.getRows(range).size(),
+        0,
+        refinementBytes);
   }
 }

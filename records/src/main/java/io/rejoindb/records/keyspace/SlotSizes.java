@@ -5,13 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.store.RocksStateStore;
 import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
 import io.rejoindb.records.store.RowReader;
 import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The key count and uncompressed size of each slot. Both are exact for a slot with few keys. The
  * others share the remaining keys by their size on disk, and their first keys give the mean size.
- * That size on disk omits blob files, so what they hold beyond the result is added afterwards.
+ * That size on disk omits blob files, so what they hold beyond the result is added afterwards. A
+ * slot that appears large gets a larger sample, since its first records may be outliers.
  */
 public final class SlotSizes {
   public static final SlotSizes EMPTY = new SlotSizes(0);
 
-  private static final int SAMPLE_BYTES = 32 << 20;
+  public static final int SAMPLE_BYTES = 32 << 20;
+
+  /** A round may correct one slot, and so leave a larger share of the next to the others. */
+  private static final int MAX_REFINEMENT_ROUND_COUNT = 4;
 
   /** About the size in a table of a row whose value is in a blob file, without its key. */
   private static final int BLOB_REFERENCE_BYTES = 20;
@@ -32,10 +35,59 @@ public final class SlotSizes {
   /** A smaller difference is within the error of the estimate of the blob files. */
   private static final double MIN_MISSING_BLOB_SHARE = 0.1;
 
-  /** The size of a slot's first records in the tables, and that of their values in blob files. */
+  /** A slot's first records. */
   private static final class Sample {
+    final int slot;
+    long keyCount;
+    long sizeBytes;
+
+    /** The size of the rows that were read, without chunks and fields. */
+    long readBytes;
+
     long tableBytes;
     long blobBytes;
+
+    /** Null once the whole slot is read. */
+    @Nullable RowRange unreadRange;
+
+    long unreadDiskBytes;
+
+    Sample(int slot) {
+      this.slot = slot;
+      unreadRange =
+          new RowRange(
+              RowKeys.forRecord(slot, new byte[0]), RowKeys.forRecord(slot + 1, new byte[0]));
+    }
+
+    /** Continues until {@link #readBytes} has reached {@code maxBytes}, or the slot ends. */
+    void readRecords(RowReader rows, long maxBytes, ToLongFunction<RowRange> diskSizeEstimator) {
+      RowRange range = requireNonNull(unreadRange);
+      try (RowCursor cursor = rows.openCursor(range, ScanOrder.ASCENDING)) {
+        while (cursor.advance()) {
+          if (readBytes >= maxBytes) {
+            unreadRange = range.startAt(cursor.getKey());
+            unreadDiskBytes = 1 + diskSizeEstimator.applyAsLong(unreadRange);
+            return;
+          }
+          addRecord(rows, new StoredRecord(cursor.getKey(), cursor.getValue()));
+        }
+      }
+      unreadRange = null;
+      unreadDiskBytes = 0;
+    }
+
+    private void addRecord(RowReader rows, StoredRecord record) {
+      long rowBytes = (long) record.rowKey().bytes().length + record.row().length;
+      long externalBytes = estimateExternalBytes(rows, record);
+      int rowBlobBytes =
+          record.row().length >= RocksStateStore.MIN_BLOB_BYTES ? record.row().length : 0;
+      keyCount++;
+      readBytes += rowBytes;
+      sizeBytes += rowBytes + externalBytes;
+      tableBytes += rowBytes - rowBlobBytes + BLOB_REFERENCE_BYTES;
+      // Small fields count too, which can only make the missing bytes too few.
+      blobBytes += rowBlobBytes + externalBytes;
+    }
   }
 
   private final long[] keyCounts;
@@ -52,44 +104,63 @@ public final class SlotSizes {
    * @param slots all those that may have rows
    * @param diskSizeEstimator returns the bytes that a range takes in the store's tables
    * @param blobBytes the size of the values of {@code slots} in blob files
+   * @param refinementBytes what each further round may read, shared by the estimated sizes
    */
   public static SlotSizes measureSlots(
-      RowReader rows, SlotSet slots, ToLongFunction<RowRange> diskSizeEstimator, long blobBytes) {
-    SlotSizes sizes = new SlotSizes(HashSlots.SLOT_COUNT);
-    int[] slotNumbers = slots.toBits().stream().toArray();
-    Map<Integer, Long> diskBytesBySlot = new HashMap<>();
-    Map<Integer, Sample> samples = new HashMap<>();
-    for (int slot : slotNumbers) {
-      Sample sample = new Sample();
-      samples.put(slot, sample);
-      RowRange range =
-          new RowRange(
-              RowKeys.forRecord(slot, new byte[0]), RowKeys.forRecord(slot + 1, new byte[0]));
-      RowKey unreadKey =
-          sizes.sampleSlot(rows, slot, range, SAMPLE_BYTES / slotNumbers.length, sample);
-      if (unreadKey != null) {
-        diskBytesBySlot.put(slot, 1 + diskSizeEstimator.applyAsLong(range.startAt(unreadKey)));
+      RowReader rows,
+      SlotSet slots,
+      ToLongFunction<RowRange> diskSizeEstimator,
+      long blobBytes,
+      int refinementBytes) {
+    List<Sample> samples = slots.toBits().stream().mapToObj(Sample::new).toList();
+    samples.forEach(
+        sample -> sample.readRecords(rows, SAMPLE_BYTES / samples.size(), diskSizeEstimator));
+    long keyCount = KeyspaceMetadata.read(rows).keyCount;
+    SlotSizes sizes = extrapolateSamples(samples, keyCount, blobBytes);
+    for (int round = 0; round < MAX_REFINEMENT_ROUND_COUNT; round++) {
+      List<Sample> partialSamples =
+          samples.stream().filter(sample -> sample.unreadRange != null).toList();
+      long[] estimates = sizes.sizeBytes;
+      double sampledShare =
+          (double) refinementBytes
+              / partialSamples.stream().mapToLong(sample -> estimates[sample.slot]).sum();
+      for (Sample sample : partialSamples) {
+        long maxBytes = Math.round(sampledShare * (double) estimates[sample.slot]);
+        // A smaller extension would change little, and cost a seek in most slots of an even store.
+        if (maxBytes > 2 * sample.readBytes) {
+          sample.readRecords(rows, maxBytes, diskSizeEstimator);
+        }
       }
+      sizes = extrapolateSamples(samples, keyCount, blobBytes);
     }
+    return sizes;
+  }
+
+  private static SlotSizes extrapolateSamples(List<Sample> samples, long keyCount, long blobBytes) {
+    SlotSizes sizes = new SlotSizes(HashSlots.SLOT_COUNT);
     long unreadCount =
-        Math.max(0, KeyspaceMetadata.read(rows).keyCount - Arrays.stream(sizes.keyCounts).sum());
+        Math.max(0, keyCount - samples.stream().mapToLong(sample -> sample.keyCount).sum());
     double keysPerByte =
-        (double) unreadCount / diskBytesBySlot.values().stream().mapToLong(Long::longValue).sum();
+        (double) unreadCount / samples.stream().mapToLong(sample -> sample.unreadDiskBytes).sum();
     long missingBlobBytes =
-        blobBytes - samples.values().stream().mapToLong(sample -> sample.blobBytes).sum();
+        blobBytes - samples.stream().mapToLong(sample -> sample.blobBytes).sum();
     Map<Integer, Double> blobWeights = new HashMap<>();
-    for (var entry : diskBytesBySlot.entrySet()) {
-      int slot = entry.getKey();
-      Sample sample = requireNonNull(samples.get(slot));
-      long sampledCount = sizes.keyCounts[slot];
-      long addedCount = Math.max(1, Math.round(keysPerByte * entry.getValue()));
+    for (Sample sample : samples) {
+      int slot = sample.slot;
+      long sampledCount = sample.keyCount;
+      sizes.keyCounts[slot] = sampledCount;
+      sizes.sizeBytes[slot] = sample.sizeBytes;
+      if (sample.unreadRange == null) {
+        continue;
+      }
+      long addedCount = Math.max(1, Math.round(keysPerByte * sample.unreadDiskBytes));
       sizes.keyCounts[slot] += addedCount;
-      sizes.sizeBytes[slot] = sizes.sizeBytes[slot] / sampledCount * sizes.keyCounts[slot];
+      sizes.sizeBytes[slot] += sample.sizeBytes / sampledCount * addedCount;
       missingBlobBytes -= sample.blobBytes / sampledCount * addedCount;
       // The table bytes decide if no sample has a large value. A slot has at least one unread row.
       blobWeights.put(
           slot,
-          (entry.getValue() + (double) sample.tableBytes / sampledCount)
+          (sample.unreadDiskBytes + (double) sample.tableBytes / sampledCount)
               * (1 + sample.blobBytes)
               / sample.tableBytes);
     }
@@ -111,29 +182,6 @@ public final class SlotSizes {
 
   public long getSizeBytes(int slot) {
     return slot < sizeBytes.length ? sizeBytes[slot] : 0;
-  }
-
-  /** Returns the first key after the sample, or null if that is the whole slot. */
-  private @Nullable RowKey sampleSlot(
-      RowReader rows, int slot, RowRange range, int maxBytes, Sample sample) {
-    try (RowCursor cursor = rows.openCursor(range, ScanOrder.ASCENDING)) {
-      for (long readBytes = 0; cursor.advance(); keyCounts[slot]++) {
-        if (readBytes >= maxBytes) {
-          return cursor.getKey();
-        }
-        var record = new StoredRecord(cursor.getKey(), cursor.getValue());
-        long rowBytes = (long) record.rowKey().bytes().length + record.row().length;
-        readBytes += rowBytes;
-        long externalBytes = estimateExternalBytes(rows, record);
-        sizeBytes[slot] += rowBytes + externalBytes;
-        int rowBlobBytes =
-            record.row().length >= RocksStateStore.MIN_BLOB_BYTES ? record.row().length : 0;
-        sample.tableBytes += rowBytes - rowBlobBytes + BLOB_REFERENCE_BYTES;
-        // Small fields count too, which can only make the missing bytes too few.
-        sample.blobBytes += rowBlobBytes + externalBytes;
-      }
-      return null;
-    }
   }
 
   private static long estimateExternalBytes(RowReader rows, StoredRecord record) {

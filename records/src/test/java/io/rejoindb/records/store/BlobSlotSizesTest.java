@@ -16,14 +16,16 @@ import io.rejoindb.resp.HashSlots;
 import java.io.IOException;
 import java.util.Random;
 import java.util.UUID;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The estimated size of a slot whose values are in blob files, beside a slot of small values. */
 class BlobSlotSizesTest extends RocksStoreFixture {
   private final Random random = new Random(1);
 
-  @Test
-  void estimateIsWithinAFactorOfTwo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20, SlotSizes.SAMPLE_BYTES})
+  void estimateIsWithinAFactorOfTwo(int refinementBytes) throws Exception {
     putValues("a", 2000, 1000);
     putValues("b", 1000, 20_000);
     flushMemtable();
@@ -33,7 +35,8 @@ class BlobSlotSizesTest extends RocksStoreFixture {
             store.getLatestRows(),
             SlotSet.ALL,
             store::estimateRangeBytes,
-            store.estimateBlobBytes(_ -> true));
+            store.estimateBlobBytes(_ -> true),
+            refinementBytes);
 
     assertThat(sizes.getSizeBytes(HashSlots.computeSlot(new byte[] {'b'})))
         .isBetween(10_000_000L, 40_000_000L);

@@ -1,0 +1,17 @@
+# One large value inflated a slot's size, and a move was refused
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A hash tag had 100,000 values of 100 bytes, and one of 4 MiB whose key sorted first: 15 MiB in all. `rebalance` and `move-slots` said that the target needed 25,282 MiB free.
+
+**Cause.** Each slot got an equal share of a 32 MiB sample, here 4 KiB of rows, whose mean size was multiplied by the slot's key count.
+
+**Partial fix.** Up to four further rounds share 32 MiB of rows by the estimated sizes, so a slot that appears large is read further, here to its end.
+
+Omitting a sample's largest record was rejected, because it underestimates a slot in which some share of the values is large. So was scaling all slots down to the size of the store: the sizes are uncompressed, and the correct estimates would shrink too.
+
+**Cost.** If the slots are uneven, a measurement reads up to 128 MiB more. If they are even, it reads nothing more.
+
+**Open.** If such slots together have far more than 32 MiB of rows, each large first value still counts as often as the sample fits into its slot. The error is an overestimate, which can refuse a move.
+
+**Tests.** `SlotSizesTest.largeFirstValuesDoNotInflateTheirSlots`. `largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample` is expected to fail.
