@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What remains of a group's rows, moves and versions after it was named as lost. */
 class ReturnedGroupTest {
@@ -416,6 +417,37 @@ class ReturnedGroupTest {
     assertThat(TestConnection.format(cluster.callFeed(first, cursor))).contains("CURSORINVALID");
     lost.call("SET {t} later");
     assertThat(Long.parseLong(lost.call("RJ.VERSION {t}"))).isGreaterThan(discardedVersion);
+  }
+
+  @Test
+  void versionsOfAReturnedGroupExceedThoseOfAClaimThatIsLostLater() {
+    assertVersionsExceedALostClaim(true);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/version-falls-after-lost-claim.md")
+  void versionsOfAReturnedGroupExceedThoseOfAClaimThatItNeverSaw() {
+    assertVersionsExceedALostClaim(false);
+  }
+
+  private void assertVersionsExceedALostClaim(boolean isDisputeSeen) {
+    cluster.isolateGroups(lost);
+    third.claimSlots(SLOTS, lost.id);
+    cluster.isolateGroups();
+    if (isDisputeSeen) {
+      third.publishHints();
+      cluster.runFor(Duration.ofSeconds(3));
+      lost.rollBack(lost.replica.log.size()); // The raised version must be in the log.
+    }
+    third.call("SET {t} claimed");
+    long lostVersion = Long.parseLong(third.call("RJ.VERSION {t}"));
+    third.forceRecover(emptyEntryCount);
+    third.call("DBSIZE");
+    third.publishHints();
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(lost.call("SET {t} later")).isEqualTo("OK");
+    assertThat(Long.parseLong(lost.call("RJ.VERSION {t}"))).isGreaterThan(lostVersion);
   }
 
   private void recoverLostGroupTwice() {

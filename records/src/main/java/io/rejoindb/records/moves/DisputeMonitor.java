@@ -5,6 +5,8 @@ import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Stops serving the slots that another group owns too, as when a group that was declared lost
- * returns. It commits nothing, because gossip can be outdated, so both groups keep their rows.
+ * returns. It changes no ownership, because gossip can be outdated, so both groups keep their rows.
  *
  * <p>A hint with a higher epoch suffices. Any other hint is normal for a moment after a move, and
  * counts only once its group has confirmed it in a report.
@@ -31,6 +33,9 @@ final class DisputeMonitor {
   private final Map<GroupId, BitSet> unhintedSlotsByGroup = new TreeMap<>();
 
   private final Set<GroupId> polledGroups = new TreeSet<>();
+
+  /** The groups above whose versions this group has continued during the present dispute. */
+  private final Set<GroupId> exceededGroups = new TreeSet<>();
 
   DisputeMonitor(MoveContext context) {
     this.context = context;
@@ -115,6 +120,7 @@ final class DisputeMonitor {
   private void pollGroup(GroupId group) {
     if (!hintedSlotsByGroup.containsKey(group)) {
       polledGroups.remove(group);
+      exceededGroups.remove(group);
       return;
     }
     SlotOwnership initial = context.getCommittedOwnership();
@@ -123,12 +129,30 @@ final class DisputeMonitor {
         context.createSurvey(),
         reply -> {
           if (reply instanceof MoveReply.Report report) {
-            reportedSlotsByGroup.put(
-                group,
-                findDuplicatedSlots(initial, context.getCommittedOwnership(), report.ownership()));
+            BitSet duplicated =
+                findDuplicatedSlots(initial, context.getCommittedOwnership(), report.ownership());
+            reportedSlotsByGroup.put(group, duplicated);
+            if (!duplicated.isEmpty() && exceededGroups.add(group)) {
+              raiseVersions(report.lastVersion());
+            }
           }
           polledGroups.remove(group);
           updateDisputes();
+        });
+  }
+
+  /**
+   * This group serves the slots again if a forced recovery loses the other owner's claim. The gap
+   * above {@code otherVersion} covers that owner's writes until then.
+   */
+  private void raiseVersions(long otherVersion) {
+    long version = VersionEpochs.computeAdoptionVersion(otherVersion, context.port.drawMoveId());
+    context
+        .writer
+        .openQueue()
+        .addTask(keyspace -> {
+          SlotRows.raiseLastVersion(keyspace, version);
+          context.runAfterCommit(() -> {});
         });
   }
 

@@ -1,0 +1,16 @@
+# A key's version fell when a forced recovery lost a claim
+
+**Found by** an independent test of forced recoveries.
+
+**How it showed.** A group claimed the slots of a lost group, which returned and held them. A forced recovery of the claimant lost the claim. The returned group served again, and its next write got a lower version than the claimant's.
+
+**Cause.** Only `--resolve-disputes` raised the versions of the remaining owner. This dispute ended when its hint disappeared.
+
+**Fix.** When the other owner's report confirms a dispute, a group continues above that report's version, with the gap of a claim. It does so once per dispute and leader, since two such groups would otherwise raise each other without end.
+
+**Still open.** The versions fall if the claim is lost before the returned group has that report. It then serves at once, without asking any group, and no group records that it was named as lost.
+Raising the versions at each answer to a confirmation was rejected: it comes after those writes, and each forced recovery in the cluster would use up a range of versions.
+
+**Cost.** One entry, and a gap in the versions, for each leader during a dispute.
+
+**Tests.** `ReturnedGroupTest.versionsOfAReturnedGroupExceedThoseOfAClaimThatIsLostLater`, and `versionsOfAReturnedGroupExceedThoseOfAClaimThatItNeverSaw`, which is expected to fail.
