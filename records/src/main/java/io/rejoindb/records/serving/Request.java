@@ -239,7 +239,14 @@ public final class Request {
 
   /** Keeps this process from executing the later writes of the request's pipeline. */
   void markRedirected(IntFunction<Reply> replyForSlot) {
-    if (isWrite && sequence != null) {
+    if (isWrite) {
+      markAllSlotsRedirected(replyForSlot);
+    }
+  }
+
+  /** Like {@link #markRedirected}, even if the request is a read. */
+  void markAllSlotsRedirected(IntFunction<Reply> replyForSlot) {
+    if (sequence != null) {
       sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
     }
   }

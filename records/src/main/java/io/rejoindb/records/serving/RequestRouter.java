@@ -392,10 +392,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return false;
     }
     Request request = exchange.getRequest();
-    if (sequence.refusesAllWrites()) {
-      // The write will be resent, so the reads behind it must be too.
-      request.markRedirected(redirection);
-    }
+    // The client abandons the connection at this reply, and resends what has no reply by then.
+    request.markAllSlotsRedirected(redirection);
     exchange.setReply(redirection.apply(request.getKeySlot()));
     return true;
   }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After a close, that library resends each command to a random primary, which reorders them.
  * From version 6.2 on, it answers a {@code MOVED} to the same address with a new connection, and
- * resends the commands in order.
+ * resends the commands in order. With TLS it may lose the later replies of the old connection, so
+ * no request of any slot is executed behind that redirection.
  */
 final class SelfRedirects {
   private static final Pattern VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})\\..*");
@@ -36,8 +37,8 @@ final class SelfRedirects {
     }
     long nowNanos = client.context.loops().getCoreLoop().getNanos();
     if (!isStarted) {
-      // The requests that were just redirected elsewhere would return behind this one.
-      if (client.sequence.isRedirectionOpen()) {
+      // The rest of a pipeline follows its start to the other leader, which needs no close.
+      if (client.sequence.areAllSlotsRedirected()) {
         return null;
       }
       isStarted = true;

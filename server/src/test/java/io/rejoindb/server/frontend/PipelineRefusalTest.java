@@ -24,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PipelineRefusalTest extends FrontendTestBase {
   private static final String OVERSIZED_SET = "SET {b}large " + "x".repeat((8 << 20) + 1);
   private static final String REDIS_PY_HANDSHAKE = "CLIENT SETINFO LIB-NAME redis-py";
+  private static final List<String> IOREDIS_HANDSHAKE =
+      List.of("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER 6.2.0");
 
   @Test
   void refusesTheWritesBehindAnOversizedOne() throws IOException {
@@ -274,8 +276,7 @@ class PipelineRefusalTest extends FrontendTestBase {
 
   @Test
   void ioredisIsRedirectedToANewConnectionUntilItIgnoresThat() throws Exception {
-    refuseWritesAndBecomeLeader(
-        List.of("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER 6.2.0"), "INCR b");
+    refuseWritesAndBecomeLeader(IOREDIS_HANDSHAKE, "INCR b");
 
     assertThat(client.callAll("SET b 1", "GET b"))
         .containsOnly("-MOVED 3300 " + server.topology.getSelf().address());
@@ -284,6 +285,29 @@ class PipelineRefusalTest extends FrontendTestBase {
     client.send("SET b 2");
     assertThat(receiveUnlessClosed()).matches("closed|-MOVED.*");
     assertThat(server.connect().call("GET b")).isEqualTo("nil");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INCR a", "GET a"})
+  void executesNoWriteBehindASelfRedirection(String firstCommand) throws Exception {
+    redirectIoredisWriteToOtherGroup();
+    Thread.sleep(300);
+    acquireAllSlots();
+
+    var replies = client.callAll(firstCommand, "INCR b", "GET b", "MULTI", "INCR c", "EXEC");
+
+    assertThat(listCodes(replies))
+        .containsExactly("-MOVED", "-MOVED", "-MOVED", "OK", "QUEUED", "-MOVED");
+    assertThat(server.connect().call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void ioredisIsRedirectedToANewConnectionBehindARedirectionToAnotherGroup() throws IOException {
+    redirectIoredisWriteToOtherGroup();
+    acquireAllSlots();
+
+    assertThat(client.callAll("SET a 2", "GET a"))
+        .containsOnly("-MOVED 15495 " + server.topology.getSelf().address());
   }
 
   @Test
@@ -352,6 +376,12 @@ class PipelineRefusalTest extends FrontendTestBase {
   /** A longer pause of this thread ends the pipeline. */
   private static void assumeNoPauseSince(long startNanos) {
     assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(80).toNanos());
+  }
+
+  private void redirectIoredisWriteToOtherGroup() throws IOException {
+    startLeader();
+    client.callAll(IOREDIS_HANDSHAKE.toArray(String[]::new));
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
   }
 
   private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {
