@@ -127,6 +127,28 @@ class StockClientsTest {
 
   @Test
   @ExpectedToFail(
+      value = "redis-py 7.4 keeps the roles of known nodes when it reloads its slot map",
+      withExceptions = AssertionError.class)
+  void redisPyAsyncioWritesWhileTheFormerLeaderIsDown() throws Exception {
+    ClusterLayout layout = new ClusterLayout("orders", 1, 3, 0);
+    GroupId group = layout.getGroups().getFirst();
+    LocalCluster cluster = clusters.start(clusters.create(layout, 0, Clusters.STABLE_LEADER));
+    var leader = cluster.getProcess(cluster.waitForLeader(group));
+
+    String result =
+        runPythonAroundChange(
+            "async_write_after_change.py",
+            Stream.of(leader.getAddress().toString()),
+            () -> {
+              leader.kill();
+              return cluster.waitForLeader(group);
+            });
+
+    assertThat(result).isEqualTo("OK");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the library reroutes a waiting KEYS by the slot of its pattern, which group 0 owns",
       withExceptions = {AssertionError.class, RedisException.class})
   @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
@@ -250,16 +272,21 @@ class StockClientsTest {
     MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
     Stream<String> arguments =
         Stream.of(callName, cluster.getAddresses().getAddress(leader).toString());
+    return runPythonAroundChange("call_after_change.py", arguments, change);
+  }
+
+  /** Calls {@code change} once the script is ready, and returns the script's next line. */
+  private String runPythonAroundChange(
+      String scriptName, Stream<String> arguments, Callable<?> change) throws Exception {
     Process process =
         new ProcessBuilder(
-                Stream.concat(ClientLibrary.createPythonCommand("call_after_change.py"), arguments)
-                    .toList())
+                Stream.concat(ClientLibrary.createPythonCommand(scriptName), arguments).toList())
             .redirectErrorStream(true)
             .start();
     clusters.closeLater(process::destroyForcibly);
     String firstLine = process.inputReader(UTF_8).readLine();
     if (!"ready".equals(firstLine)) {
-      throw new IOException("expected \"ready\" from call_after_change.py, got " + firstLine);
+      throw new IOException("expected \"ready\" from " + scriptName + ", got " + firstLine);
     }
 
     change.call();
