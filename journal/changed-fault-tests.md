@@ -25,6 +25,20 @@ The verdicts come from reading, unless a row names a run. New tests, and new cas
 | `Operator` | It empties a volume of a replaced history only beyond the fault bound, and repeats `force-recover` after a verification | Stricter than 34b361cc. Weaker than ad7e6fde, since it also empties abandoned histories, which then never occurred. |
 | `ConnectionHistory`, `ClientConnection` | The 450 ms rule of ad7e6fde is back. An operation that was blocked behind a refusal also excuses a close, for a limited time. | Stricter than 34b361cc. Weaker than ad7e6fde by the closes that [prevent holes](bugs/pipeline-hole.md), and by up to two intervals of 1 s. |
 
+Another second reader read the edits from b3c26fd9 to e0523b76, and the replacement of one reproduction.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `StockClientsTest`, `ClientRoutingTest`: redis-py | The expected failure for replica reads became a passing test | Stricter: 12 pipelines before and after a leader change, with every reply checked |
+| The same: Lettuce | So did the one for `KEYS` after a kill | Narrower. It rejects a wrong answer, but accepts the exception that [the fix](bugs/lettuce-reroutes-keyless-commands.md) causes. The old assertion remains only for `keysLegacy`, as an expected failure. |
+| `LongWriteTest` | The write that must wait for a repeat creates a key, and the transaction also counts the keys. The expected failure covers only the creation of keys. | As strict for the narrower lock: new cases check the exact result of a flush, and each write that must repeat a listing. |
+| `SlotOwnerTest` | A recovered claimant holds the slots until a second resolution, instead of redirecting at once | As strict on the data, which it now reads too. Weaker on availability, a [recorded cost](bugs/recovery-deletes-rows-of-unordered-epoch.md). |
+| `CorruptRecoverySourceTest` | It also damages the log, and does so after the start. It expects a refusal until `--lost-member` names the corrupt member. | As strict on the outcome. A corrupt store beside a whole log moved to `RecoverySourceTest` and `LastSurvivorTest`, so no cluster test has it with two survivors. |
+| `MoveStarvationTest`, `SlotSizesTest`, `BlobSlotSizesTest`, `RequestMutation` | Writes during the move, a new parameter whose 0 is the old case, a moved anchor and a new mutant | As strict or stricter: the same delays and bounds |
+| `SimulatedStorage`, `FakeCluster` | They follow the product: its verification for a recovery, and a replacement that only the leader logs | As strict. No checker changed. |
+| `ConsensusNetworkTest`, `PipelineRefusalTest`, `ReturnedGroupTest`, `RecoveringClients` | New cases and extracted helpers | As strict |
+| `EarlierBuildTest.earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog` | It replaces a [reproduction](bugs/downgrade-after-leader-crash.md) that waits for the flush which the fix prevents | As strict on the corrupt volume. It waits 2 s instead of for the flush, and checks the presence of each value instead of its length. |
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |
