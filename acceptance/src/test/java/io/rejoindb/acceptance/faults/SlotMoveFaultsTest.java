@@ -19,17 +19,22 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Volumes;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slots move between two groups whose leaders are killed, or whose volumes are rolled back. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -127,8 +132,9 @@ class SlotMoveFaultsTest {
     Cli.assertSucceeds("verify", "--config", cluster.getConfig().getFile());
   }
 
-  @Test
-  void targetRefusesAMoveIfAFollowerLacksSpace() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void targetRefusesAMoveIfAFollowerLacksSpace(boolean isFollowerSlow) throws Exception {
     GroupId source = GROUPS.getFirst();
     GroupId target = GROUPS.getLast();
     MemberName leader = cluster.waitForLeader(target);
@@ -143,14 +149,18 @@ class SlotMoveFaultsTest {
     cluster.getVolumes().attachVolume(follower, fileSystem.createVolume(follower));
     cluster.start(follower);
     cluster.waitUntilHealthy();
+    Observation sourceLeader = findLeader(source).orElseThrow();
+    if (isFollowerSlow) {
+      ServerProcess process = cluster.getProcess(follower);
+      process.pause();
+      CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(process::resume);
+    }
 
     RequestResult result =
         cluster
             .getAdmin()
-            .send(
-                findLeader(source).orElseThrow(),
-                source,
-                new AdminAction.MoveSlots(SlotSet.ofRange(0, 9), target));
+            .send(sourceLeader, source, new AdminAction.MoveSlots(SlotSet.ofRange(0, 9), target));
 
     assertThat(result.accepted()).isFalse();
     assertThat(result.detail()).startsWith(follower + " has ").contains("MiB of free space");

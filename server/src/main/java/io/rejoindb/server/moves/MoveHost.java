@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a replica's {@link SlotMover} to the leaders of other groups. Thread-safe. */
 public final class MoveHost implements MovePort {
-  private static final long SPACE_TIMEOUT_MILLIS = 250;
+  /** A member that is silent for this long counts as stopped. The source waits for 3 s. */
+  private static final long SPACE_TIMEOUT_MILLIS = 2000;
 
   /** Also ends a request that circles between members with outdated leader hints. */
   private static final int MAX_RELAYED_REQUEST_COUNT = 128;
