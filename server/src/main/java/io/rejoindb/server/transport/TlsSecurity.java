@@ -82,7 +82,7 @@ public final class TlsSecurity implements TransportSecurity {
 
   @Override
   public void secureInbound(Channel channel) {
-    channel.pipeline().addFirst(contexts.server().newHandler(channel.alloc()));
+    channel.pipeline().addFirst(HalfCloseSslHandler.createHandler(contexts.server(), channel));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.rejoindb.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Instant;
@@ -16,7 +18,16 @@ record TransitionalSecurity(TlsSecurity tls, TransportSecurity outbound)
     implements TransportSecurity {
   @Override
   public void secureInbound(Channel channel) {
-    channel.pipeline().addFirst(new OptionalSslHandler(tls.getServerContext()));
+    channel
+        .pipeline()
+        .addFirst(
+            new OptionalSslHandler(tls.getServerContext()) {
+              @Override
+              protected SslHandler newSslHandler(
+                  ChannelHandlerContext context, SslContext sslContext) {
+                return HalfCloseSslHandler.createHandler(sslContext, channel);
+              }
+            });
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.rejoindb.server.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +78,11 @@ final class FrontendFixture implements AutoCloseable {
   }
 
   RespSocket connect(SocketFactory factory) throws IOException {
-    sockets.add(new RespSocket(factory.createSocket(), socketAddress));
+    return connect(factory.createSocket());
+  }
+
+  RespSocket connect(Socket socket) throws IOException {
+    sockets.add(new RespSocket(socket, socketAddress));
     return sockets.getLast();
   }
 
@@ -100,6 +105,17 @@ final class FrontendFixture implements AutoCloseable {
       release.join();
     });
     started.join();
+  }
+
+  /**
+   * Waits for {@code secondCount} consecutive timers of 1 s on the core's loop, and for the tasks
+   * that earlier timers have submitted. A pause of the JVM delays them like the server's timers.
+   */
+  void waitOnCoreLoop(int secondCount) {
+    for (int index = 0; index < secondCount; index++) {
+      coreLoop.schedule(() -> {}, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      coreLoop.submit(() -> {}).syncUninterruptibly();
+    }
   }
 
   long getCount(FrontendCounter counter) {
