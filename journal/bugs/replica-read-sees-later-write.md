@@ -17,3 +17,4 @@ The manual's reload before such a call avoids that. Its reads save the round tri
 **What remains.** redis-py before 5.1, by its source, ignores the nodes of a repeated range, so it gets the usual reply. So does every other library; one that sends reads and writes on different connections cannot order them.
 
 **Tests.** `ClientRoutingTest.redisPyPipelineKeepsItsOrderWithReplicaReads` and `LibraryRoutingTest.givesRedisPyNoFollowerToReadFrom`. The reproduction had no wrong result in 60 tries.
+`givesEarlierRedisPyNoFollowerToReadFrom` is expected to fail.

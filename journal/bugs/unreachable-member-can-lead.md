@@ -20,3 +20,4 @@ to its client port (`ClientPortMonitor`), which the kernel accepts however busy 
 
 **Test.** `SharedNameTest.aMemberThatNobodyCanDialDoesNotBecomeLeader`. The other test of that class had relied on this bug to make its leader, and now confirms the address first.
 In `ConsensusNetworkTest`: `reportsALeaderWhoseClientPortAloneIsClosedUntilItOpens` and `reportsNothingIfMembersAreBarredFromAllClientPorts`.
+`reportsALeaderWithAClosedClientPortIfMembersAreBarredFromAllClientPorts` is expected to fail. The members observe the same in both.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tests.** `SlotMoveTest.writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource` and `PipelineRefusalTest.writeToASlotThatStaysIsExecutedBehindOneToAReturnedSlot`.
+`MoveTargetRoutingTest` runs the case on real processes.

@@ -425,7 +425,9 @@ class ReturnedGroupTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/version-falls-after-lost-claim.md")
+  @ExpectedToFail(
+      value = "journal/bugs/version-falls-after-lost-claim.md",
+      withExceptions = AssertionError.class)
   void versionsOfAReturnedGroupExceedThoseOfAClaimThatItNeverSaw() {
     assertVersionsExceedALostClaim(false);
   }

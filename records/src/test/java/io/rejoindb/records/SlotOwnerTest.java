@@ -144,7 +144,9 @@ class SlotOwnerTest {
   }
 
   @Test
-  @ExpectedToFail("a lost group that reaches no other group cannot learn of the claim")
+  @ExpectedToFail(
+      value = "a lost group that reaches no other group cannot learn of the claim",
+      withExceptions = AssertionError.class)
   void returningLostGroupServesNoClaimedSlotsBehindAPartition() {
     cluster.isolateGroups(first);
     second.claimSlots(SLOTS, first.id);

@@ -38,8 +38,8 @@ enum ClientLibrary {
     Stream<String> program =
         switch (this) {
           case REJOINDB, JEDIS, LETTUCE, SPRING_DATA_REDIS -> createJavaCommand();
-          case IOREDIS -> createNodeCommand("ioredis");
-          case NODE_REDIS -> createNodeCommand("node-redis");
+          case IOREDIS -> createNodeCommand("increment.js", "ioredis");
+          case NODE_REDIS -> createNodeCommand("increment.js", "node-redis");
           case REDIS_PY -> createPythonCommand("increment.py");
         };
     return Stream.concat(program, seeds.stream().map(Address::toString)).toList();
@@ -59,10 +59,11 @@ enum ClientLibrary {
         name());
   }
 
-  private static Stream<String> createNodeCommand(String library) {
+  static Stream<String> createNodeCommand(String scriptName, String argument) {
     Path directory = Cli.ROOT.resolve("acceptance/src/test/node");
-    ExternalPrograms.requireInstalled(library, Files.exists(directory.resolve("node_modules")));
-    return Stream.of("node", directory.resolve("increment.js").toString(), library);
+    ExternalPrograms.requireInstalled(
+        "ioredis and node-redis", Files.exists(directory.resolve("node_modules")));
+    return Stream.of("node", directory.resolve(scriptName).toString(), argument);
   }
 
   static Stream<String> createPythonCommand(String scriptName) throws IOException {

@@ -169,6 +169,20 @@ class StockClientsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the library rejects a queued pipeline whose keys no longer have one owner",
+      withExceptions = AssertionError.class)
+  void ioredisAutoPipeliningSeesNoErrorInASlotMove() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
+    String seed = cluster.getAddresses().getAddress(leader).toString();
+    var command = ClientLibrary.createNodeCommand("auto-pipeline-after-move.js", seed).toList();
+
+    assertThat(runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1)))
+        .isEqualTo("1,2,1");
+  }
+
+  @Test
   void lettuceSeesNoErrorInRollingRestart() throws Exception {
     LocalCluster cluster = startCluster();
 
@@ -275,18 +289,19 @@ class StockClientsTest {
     return runPythonAroundChange("call_after_change.py", arguments, change);
   }
 
-  /** Calls {@code change} once the script is ready, and returns the script's next line. */
   private String runPythonAroundChange(
       String scriptName, Stream<String> arguments, Callable<?> change) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Stream.concat(ClientLibrary.createPythonCommand(scriptName), arguments).toList())
-            .redirectErrorStream(true)
-            .start();
+    return runAroundChange(
+        Stream.concat(ClientLibrary.createPythonCommand(scriptName), arguments).toList(), change);
+  }
+
+  /** Calls {@code change} once the program is ready, and returns the program's next line. */
+  private String runAroundChange(List<String> command, Callable<?> change) throws Exception {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     clusters.closeLater(process::destroyForcibly);
     String firstLine = process.inputReader(UTF_8).readLine();
     if (!"ready".equals(firstLine)) {
-      throw new IOException("expected \"ready\" from " + scriptName + ", got " + firstLine);
+      throw new IOException("expected \"ready\" from " + command + ", got " + firstLine);
     }
 
     change.call();

@@ -13,6 +13,8 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,6 +38,11 @@ class AbandonedForceRecoverTest {
 
   /** Other groups learn a commit position within a second. */
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(3);
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(40);
+
+  /** How long the group runs beside the abandoned volume. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(10);
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
@@ -85,19 +92,27 @@ class AbandonedForceRecoverTest {
     for (MemberName name : intactVolumes.keySet()) {
       volumes.attachVolume(name, intactVolumes.get(name));
     }
+    restoreDefaultWitnessDelay(cluster.getConfig().getFile());
     cluster.start(crashed);
-    cluster.waitUntilHealthy();
+    cluster.getAdmin().waitUntilHealthy(RECOVERY_TIMEOUT);
     assertKeys(cluster, "before");
     writeKeys(cluster, "after");
 
     cluster.getProcess(source).stop();
     volumes.attachVolume(source, staleVolume);
     cluster.start(source).waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+    Thread.sleep(OBSERVATION_TIME);
     cluster.waitUntilHealthy();
     assertThat(processes)
         .noneMatch(name -> cluster.getProcess(name).hasLoggedEvent("HISTORY_REPLACED"));
     assertKeys(cluster, "before");
     assertKeys(cluster, "after");
+  }
+
+  private static void restoreDefaultWitnessDelay(Path configFile) throws IOException {
+    String text = Files.readString(configFile);
+    assertThat(text).containsOnlyOnce("witness_delay = \"10m\"");
+    Files.writeString(configFile, text.replace("witness_delay = \"10m\"", ""));
   }
 
   private void writeKeys(LocalCluster cluster, String prefix) throws Exception {

@@ -28,7 +28,7 @@ class DeposedLeaderFeedTest {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(5);
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 8;
 
   @RegisterExtension final Clusters clusters = new Clusters();
 

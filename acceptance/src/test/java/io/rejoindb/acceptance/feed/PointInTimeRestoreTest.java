@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class PointInTimeRestoreTest {
@@ -290,7 +291,17 @@ class PointInTimeRestoreTest {
   }
 
   @Test
-  void archiveContinuesFromANewBackupAfterTheLogIsGoneAndAGroupIsAdded() throws Exception {
+  @ExpectedToFail(
+      value = "The log does not keep its entries for a stopped archiver",
+      withExceptions = AssertionError.class)
+  void aTimeIsRestoredAfterWritesBeyondTheRetentionWithoutAnArchiver() throws Exception {
+    Cli.Result result = restorePrefix(exceedRetentionWithoutArchiver());
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+
+  /** Returns a time between the archiver's kill and the writes, and restarts the archiver. */
+  private Instant exceedRetentionWithoutArchiver() throws Exception {
     startArchiver();
     archiver.getProcess().destroyForcibly().waitFor();
     Instant gapTime = Instant.now();
@@ -299,6 +310,12 @@ class PointInTimeRestoreTest {
       client.execute(Commands.set("{b}filler", new byte[4 << 20]));
     }
     startArchiver();
+    return gapTime;
+  }
+
+  @Test
+  void archiveContinuesFromANewBackupAfterTheLogIsGoneAndAGroupIsAdded() throws Exception {
+    Instant gapTime = exceedRetentionWithoutArchiver();
     archiver.waitForOutput("Group 0: GAP");
     CheckedConsumer consumer = new CheckedConsumer(client, ChangeFeed.Start.NOW);
     cluster.addGroups(3);

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -38,7 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Execution(ExecutionMode.CONCURRENT)
 class EarlierBuildTest {
   private static final GroupId GROUP = new GroupId(0);
-  private static final Duration FLUSH_DELAY = Duration.ofSeconds(2);
+  private static final Duration FLUSH_DELAY = Duration.ofSeconds(10);
 
   @RegisterExtension final Clusters clusters = new Clusters();
   private final Path earlierLauncher = Path.of(System.getenv(RollingUpgradeTest.LAUNCHER_VARIABLE));
@@ -96,7 +97,8 @@ class EarlierBuildTest {
     cluster.waitUntilHealthy();
     MemberName name = cluster.waitForLeader(GROUP);
     RejoinClient client = clusters.connect(cluster);
-    String value = "v".repeat(1_000_000);
+    byte[] value = new byte[1_000_000];
+    new Random(1).nextBytes(value);
     int keyCount = 30;
 
     for (int index = 0; index < keyCount; index++) {
@@ -113,7 +115,7 @@ class EarlierBuildTest {
     downgraded.waitForEvent("PROVEN", LocalCluster.TIMEOUT);
     assertThat(downgraded.readLog()).doesNotContain("VOLUME_CORRUPT");
     for (int index = 0; index < keyCount; index++) {
-      assertThat(client.execute(Commands.get("key" + index))).isPresent();
+      assertThat(client.execute(Commands.get("key" + index)).orElseThrow()).isEqualTo(value);
     }
   }
 

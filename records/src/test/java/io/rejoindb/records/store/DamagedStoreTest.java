@@ -1,6 +1,7 @@
 package io.rejoindb.records.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -10,6 +11,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
+import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.log.Log;
 import java.io.IOException;
@@ -91,6 +93,21 @@ class DamagedStoreTest {
     try (Volume volume = VolumeFormatTest.openVolume(disk)) {
       assertThat(volume.getCorruptionFoundAtOpen()).isNull();
       assertThat(volume.getLogSummary().lastPosition()).isEqualTo(POSITION);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob", "CURRENT", "MANIFEST"})
+  void oneScrubFindsAnInvertedByte(String namePart) throws IOException {
+    try (Volume volume = VolumeFormatTest.openVolume(disk)) {
+      try (RandomAccessFile file = new RandomAccessFile(findFile(namePart).toFile(), "rw")) {
+        int firstByte = file.read();
+        file.seek(0);
+        file.write(~firstByte);
+      }
+
+      assertThatThrownBy(() -> volume.scrubFiles(() -> false, new Random(1)))
+          .isInstanceOf(CorruptDataException.class);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replies that depend on how the client's library routes its commands. */
 class LibraryRoutingTest extends FrontendTestBase {
@@ -52,6 +53,17 @@ class LibraryRoutingTest extends FrontendTestBase {
         "CLIENT SETINFO LIB-NAME " + libraryName, "CLIENT SETINFO LIB-VER " + version, modeCommand);
 
     assertThat(fetchNodeCounts()).hasToString(expectedNodeCounts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Before 5.1, redis-py ignores the nodes of a repeated range",
+      withExceptions = AssertionError.class)
+  void givesEarlierRedisPyNoFollowerToReadFrom() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.8", "READONLY");
+
+    assertThat(fetchNodeCounts().getFirst()).isOne();
   }
 
   /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */

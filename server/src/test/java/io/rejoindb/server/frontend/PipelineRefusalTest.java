@@ -247,6 +247,23 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The server cannot tell that the client has read the redirection",
+      withExceptions = IOException.class)
+  void connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns() throws IOException {
+    startLeader();
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+
+    acquireAllSlots();
+
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(200))
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(client.call("SET a 2")).isEqualTo("OK"));
+  }
+
+  @Test
   void redisPyKeepsItsConnectionAfterARefusal() throws IOException {
     refuseRedisPyAndBecomeLeader("INCR b");
 

@@ -100,7 +100,7 @@ class ResourceLimitsTest extends FrontendTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesAPausedRequestForWhoseMemoryAnotherWaits(boolean isInTransaction) throws IOException {
-    Duration stallTimeout = Duration.ofSeconds(20);
+    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
     startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
     server.replica.startServing();
     RespSocket paused = server.connect();
@@ -119,6 +119,28 @@ class ResourceLimitsTest extends FrontendTestBase {
       assertThat(paused.call("EXEC")).startsWith("-EXECABORT");
     }
     assertThat(paused.call("EXISTS b {b}earlier")).isEqualTo("0");
+  }
+
+  /** Without worker loops, the order of the core loop's timers decides the result. */
+  @Test
+  void refusesAPausedRequestWithinTwoSecondsOfAnotherOnesWait() throws IOException {
+    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
+    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 0), false);
+    server.replica.startServing();
+    RespSocket paused = server.connect();
+    paused.sendRaw(INCOMPLETE_SET);
+    await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);
+    FutureTask<String> reply = new FutureTask<>(() -> client.call("SET c " + "x".repeat(4 << 20)));
+    Thread.startVirtualThread(reply);
+    await()
+        .atMost(MINUTE)
+        .until(() -> server.frontend.getContext().memoryBudget().hasWaiters() || reply.isDone());
+
+    server.waitOnCoreLoop(2);
+
+    paused.sendRaw("x".repeat(4_000_000 - "stalled".length()) + "\r\n");
+    assertThat(paused.receive()).startsWith("-NOTAPPLIED overload:");
+    assertThat(reply).succeedsWithin(MINUTE).isEqualTo("OK");
   }
 
   @Test

@@ -42,12 +42,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ConsensusNetworkTest {
@@ -427,13 +429,22 @@ class ConsensusNetworkTest {
 
   @Test
   void reportsNothingIfMembersAreBarredFromAllClientPorts() throws Exception {
+    assertThat(pollEventWithoutClientPorts()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No member can probe a client port",
+      withExceptions = AssertionError.class)
+  void reportsALeaderWithAClosedClientPortIfMembersAreBarredFromAllClientPorts() throws Exception {
+    assertThat(pollEventWithoutClientPorts()).isEqualTo(new AddressLost());
+  }
+
+  private @Nullable Object pollEventWithoutClientPorts() throws Exception {
     TestCore leader = new Host("t-0-0").attachCore(0);
     connectAndCheckCores(leader, new Host("t-0-1").attachCore(0));
-
     leader.isLeader = true;
-
-    assertThat(leader.events.poll(5 * OwnAddressMonitor.CHECK_INTERVAL_MILLIS, MILLISECONDS))
-        .isNull();
+    return leader.events.poll(5 * OwnAddressMonitor.CHECK_INTERVAL_MILLIS, MILLISECONDS);
   }
 
   private static ServerSocket openClientPort(TestCore core) throws IOException {
