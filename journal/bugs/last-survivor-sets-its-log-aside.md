@@ -19,11 +19,20 @@ A member that had set its data aside looked like one on an empty volume.
 3. Before corrupt data is set aside, the file `corrupt-log` records its history and last position, and the status reports them. `force-recover` refuses a shorter log until `--lost-member` names that member, and then reports it.
    Remembering the position in the command was rejected: a second run, or corruption found before the first, would pass silently.
 
-**Cost.** A leaderless member reads its log once more after corruption. Corruption found at a start records no position, so it needs `--lost-member` even if that log was not later. A full disk can prevent the record.
+**Cost.** A leaderless member reads its log once more after corruption. Corruption found at a start records a position only for a whole log, so it otherwise needs `--lost-member` even if that log was not later. A full disk can prevent the record.
 
 **Tests.** `LastSurvivorTest` and `CorruptRecoverySourceTest`.
 
-**Still open.** A store that cannot be opened is set aside with its log, even a whole one (`LastSurvivorTest.keepsItsLogWhenTheStoreCannotBeOpened`). At that point no member knows of a leader.
-An attempt rebuilt the store in `OpenData.open` whenever the log was intact from index 1. It recovered every record in that test, but failed `VolumeTest.aCorruptStoreIsSetAside` and `DamagedStoreTest.missingOrTruncatedBlobFileIsFoundAtOpen`:
-it also changes healthy groups, where a volume that fails at its start must match no membership (P5). A copy whose files are from different moments can look the same, and its log may lack acknowledged entries.
-It was not kept. The next attempt is to let `force-recover` copy a whole log from `set-aside-N`, as it copies a donor's.
+## A store that cannot be opened
+
+It was set aside with its log, even a whole one, and `force-recover` then found no log. At that point no member knows of a leader.
+
+**Failed attempt.** `OpenData.open` rebuilt the store whenever the log was intact from index 1. That also changed healthy groups, where a volume that fails at its start must match no membership (P5):
+a copy whose files are from different moments can look the same, and its log may lack acknowledged entries.
+
+**Fix.** The start sets the data aside as before, and `corrupt-log` records that the log starts at index 1. If that log is the only or a later one, `force-recover` sends `restore-log` to the member, which must still be empty.
+It copies the log beside an empty store, and switches to it with the history but without the generations, as if it had copied a donor's log. `set-aside-N` stays. If the log is missing or corrupt, the member withdraws it, and step 3 applies.
+
+**Cost.** One administrator action, and free space for the copy.
+
+**Tests.** `LastSurvivorTest.keepsItsLogWhenTheStoreCannotBeOpened`, `CorruptRecoverySourceTest.restoresTheLaterLogOfAStoreThatCannotBeOpened` and `RecoverySourceTest`.

@@ -5,12 +5,16 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.disk.ChecksummedFile;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.identity.Identity;
+import io.rejoindb.storage.identity.VolumeRoot;
+import io.rejoindb.storage.log.LogOptions;
+import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,25 +25,34 @@ import org.slf4j.LoggerFactory;
  *
  * @param dataNumber the number of the data directory that held the log
  * @param historyId null if the record itself is corrupt
- * @param lastPosition null if the log could not be opened
+ * @param lastPosition null if the log could not be opened, or may end before the store
+ * @param restorableHistory the log's history if the log starts at index 1 and only the store could
+ *     not be opened, and otherwise null
  */
 public record CorruptLog(
-    long dataNumber, @Nullable HistoryId historyId, @Nullable LogPosition lastPosition) {
+    long dataNumber,
+    @Nullable HistoryId historyId,
+    @Nullable LogPosition lastPosition,
+    @Nullable History restorableHistory) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CorruptLog.class);
   private static final String FILE_NAME = "corrupt-log";
   private static final int FORMAT_VERSION = 1;
 
   /** Durably records the log of {@code identity}, before its data is set aside. */
-  static void saveRecord(Disk disk, Identity identity, @Nullable LogPosition lastPosition)
+  static void saveRecord(
+      Disk disk, Identity identity, @Nullable LogPosition lastPosition, boolean isRestorable)
       throws IOException {
     History history = identity.state().history();
-    if (history == null) {
-      return;
+    if (history != null) {
+      new CorruptLog(
+              identity.dataNumber(), history.id(), lastPosition, isRestorable ? history : null)
+          .writeRecord(disk);
     }
+  }
+
+  private void writeRecord(Disk disk) throws IOException {
     try {
-      getFile(disk)
-          .writeValue(
-              new CorruptLog(identity.dataNumber(), history.id(), lastPosition), CorruptLog::write);
+      getFile(disk).writeValue(this, CorruptLog::write);
     } catch (DiskFullException full) {
       // The corrupt data must still stop matching its membership.
       LOGGER.warn("Cannot write {}", FILE_NAME, full);
@@ -53,21 +66,51 @@ public record CorruptLog(
       CorruptLog log = getFile(disk).readValue(CorruptLog::read);
       return log != null && log.dataNumber == previousNumber ? log : null;
     } catch (CorruptDataException _) {
-      return new CorruptLog(previousNumber, null, null);
+      return new CorruptLog(previousNumber, null, null, null);
     }
+  }
+
+  /**
+   * Durably creates {@code target} with a copy of the log and an empty store. If the log is missing
+   * or corrupt, it records that the log is not restorable, and returns false.
+   */
+  boolean copyLog(DataDirectory target, LogOptions options, long saltSeed) throws IOException {
+    Disk disk = target.disk();
+    try {
+      String sourcePath =
+          new DataDirectory(disk, VolumeRoot.findSetAsideDirectory(disk, dataNumber)).getLogPath();
+      LogReader source = LogReader.openReadOnly(disk, sourcePath, options);
+      if (!source.getRange().base().equals(LogPosition.ZERO)
+          || !source.getRange().getLastPosition().equals(lastPosition)) {
+        throw new CorruptDataException(
+            sourcePath + " does not range from index 1 to " + lastPosition);
+      }
+      disk.createDirectory(target.path());
+      disk.createDirectory(target.getStorePath());
+      source.copySuffix(LogIndex.ZERO.next(), target.getLogPath(), saltSeed);
+    } catch (CorruptDataException corrupt) {
+      LOGGER.warn("Cannot restore the set-aside log: {}", corrupt.getMessage());
+      new CorruptLog(dataNumber, historyId, lastPosition, null).writeRecord(disk);
+      return false;
+    }
+    disk.syncDirectory(target.path());
+    disk.syncDirectory(Disk.ROOT);
+    return true;
   }
 
   private static void write(Encoder out, CorruptLog log) {
     out.writeLong(log.dataNumber);
     out.writeNullable(log.historyId, ValueCodec::writeHistoryId);
     out.writeNullable(log.lastPosition, ValueCodec::writePosition);
+    out.writeNullable(log.restorableHistory, ValueCodec::writeHistory);
   }
 
   private static CorruptLog read(Decoder in) {
     return new CorruptLog(
         in.readLong(),
         in.readNullable(ValueCodec::readHistoryId),
-        in.readNullable(ValueCodec::readPosition));
+        in.readNullable(ValueCodec::readPosition),
+        in.readNullable(ValueCodec::readHistory));
   }
 
   private static ChecksummedFile getFile(Disk disk) {

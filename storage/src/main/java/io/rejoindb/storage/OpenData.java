@@ -1,9 +1,11 @@
 package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.identity.Identity;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.Closeable;
@@ -12,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open log and store of a data directory.
@@ -19,10 +22,13 @@ import java.util.concurrent.Executor;
  * @param summary the state at the time of opening
  */
 record OpenData(Log log, StateStore store, LogSummary summary) implements Closeable {
-  /** Opens both, or leaves neither open. The log is opened on {@code executor}. */
+  /**
+   * Opens both, or leaves neither open and records corruption as a {@link CorruptLog}. The log is
+   * opened on {@code executor}.
+   */
   static OpenData open(
       DataDirectory directory,
-      DurableState state,
+      Identity identity,
       StateStore.Factory stores,
       LogOptions options,
       long saltSeed,
@@ -38,7 +44,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       }
       store = openStore(directory, stores, openedLog);
       Log log = joinLog(openedLog);
-      DataDirectory.alignLog(log, store.getAppliedState(), state);
+      DataDirectory.alignLog(log, store.getAppliedState(), identity.state());
       if (store instanceof DiscardedStore) {
         // The process that discarded the store may have died before it compacted the log.
         log.reclaimSpace(store.getFlushedIndex());
@@ -50,11 +56,26 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       DiscardedStore.reserveMarkerSpace(directory, options.blockSize());
       return new OpenData(log, store, summary);
     } catch (IOException failure) {
-      try (Log _ = openedLog.exceptionally(_ -> null).join();
+      try (Log log = openedLog.exceptionally(_ -> null).join();
           StateStore _ = store) {
+        if (failure instanceof CorruptDataException) {
+          LogPosition last =
+              store == null && log != null ? findRestorableEnd(log, identity.state()) : null;
+          CorruptLog.saveRecord(directory.disk(), identity, last, last != null);
+        }
         throw failure;
       }
     }
+  }
+
+  /** Returns null unless {@code log} has entry 1, and no later term than {@code state}. */
+  private static @Nullable LogPosition findRestorableEnd(Log log, DurableState state) {
+    LogPosition last = log.getRange().getLastPosition();
+    return log.getRange().base().equals(LogPosition.ZERO)
+            && last.index().isAfter(LogIndex.ZERO)
+            && !last.term().isAfter(state.term())
+        ? last
+        : null;
   }
 
   private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed) {

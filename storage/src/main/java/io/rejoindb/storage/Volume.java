@@ -516,8 +516,35 @@ public final class Volume implements ImageProvider, Closeable {
       close();
       new DataDirectory(disk, root.getIdentity().getDataDirectory()).setStoreAside();
     } else {
-      CorruptLog.saveRecord(disk, root.getIdentity(), data.log().getRange().getLastPosition());
+      CorruptLog.saveRecord(
+          disk, root.getIdentity(), data.log().getRange().getLastPosition(), false);
       setDataAside();
+    }
+  }
+
+  /**
+   * Atomically replaces empty data by a copy of a restorable {@link CorruptLog}, if there is one.
+   * The volume gets the log's history but no generation, so it still matches no membership. Only
+   * {@link #close} may follow.
+   */
+  public void restoreLog() throws IOException {
+    CorruptLog log = readCorruptLog();
+    History history = log == null ? null : log.restorableHistory();
+    if (log == null || history == null || getState().history() != null) {
+      return;
+    }
+    discardImage();
+    boolean isCopied = false;
+    try {
+      DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
+      isCopied = log.copyLog(staging, options.log(), nextSaltSeed.incrementAndGet());
+    } finally {
+      if (!isCopied) {
+        discardImage();
+      }
+    }
+    if (isCopied) {
+      root.switchToStagedData(getState().withoutData().withHistory(history));
     }
   }
 
@@ -636,18 +663,13 @@ public final class Volume implements ImageProvider, Closeable {
 
     @Override
     public OpenData open(String path) throws IOException {
-      try {
-        return OpenData.open(
-            new DataDirectory(disk, path),
-            getState(),
-            stores,
-            options.log(),
-            nextSaltSeed.incrementAndGet(),
-            openExecutor);
-      } catch (CorruptDataException corrupt) {
-        CorruptLog.saveRecord(disk, root.getIdentity(), null);
-        throw corrupt;
-      }
+      return OpenData.open(
+          new DataDirectory(disk, path),
+          root.getIdentity(),
+          stores,
+          options.log(),
+          nextSaltSeed.incrementAndGet(),
+          openExecutor);
     }
   }
 }

@@ -7,6 +7,7 @@ import static io.rejoindb.storage.Fixtures.listSorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -131,14 +132,75 @@ class RecoverySourceTest {
     assertThat(subject.volume.readCorruptLog()).isNull();
   }
 
+  @Test
+  void restoresACopyOfTheLogWithoutItsGenerations() throws IOException {
+    List<GenerationId> generations = subject.volume.getState().generations();
+    subject.disk.createDirectory("set-aside-1");
+    reopenWithoutStore();
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+    assertThat(subject.volume.getState().history()).isNotNull();
+    assertThat(subject.volume.getState().generations())
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(generations);
+    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(directory.resolve("set-aside-1.2/log")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withdrawsASetAsideLogThatIsDeletedOrCorrupt(boolean isDeleted) throws IOException {
+    reopenWithoutStore();
+    if (isDeleted) {
+      subject.disk.deleteRecursively("set-aside-1");
+    } else {
+      damageFirstSegment("set-aside-1/log");
+    }
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.readCorruptLog()).extracting(CorruptLog::restorableHistory).isNull();
+    assertThat(directory.resolve("data-3")).doesNotExist();
+  }
+
+  @Test
+  void doesNotRestoreTheLogAfterALeaderHasReplicatedToTheVolume() throws IOException {
+    reopenWithoutStore();
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.readFrom(1)).hasSize(1);
+  }
+
+  private void reopenWithoutStore() throws IOException {
+    subject.volume.close();
+    subject.disk.deleteRecursively("data-1/store");
+    subject.reopen();
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::restorableHistory)
+        .isNotNull();
+  }
+
   private void assertCorrupt(boolean requiresStore) {
     assertThatThrownBy(() -> subject.volume.verifyForRecovery(requiresStore, () -> false))
         .isInstanceOf(CorruptDataException.class);
   }
 
   private void damageFirstSegment() throws IOException {
+    damageFirstSegment("data-1/log");
+  }
+
+  private void damageFirstSegment(String logPath) throws IOException {
     flipBit(
-        listSorted(directory.resolve("data-1/log")).stream()
+        listSorted(directory.resolve(logPath)).stream()
             .filter(path -> path.toString().endsWith(".log"))
             .findFirst()
             .orElseThrow(),

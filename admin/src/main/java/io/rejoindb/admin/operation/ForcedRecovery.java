@@ -58,6 +58,9 @@ public final class ForcedRecovery {
 
   /** A replica that waits for a member does not yet say that too few volumes match. */
   private boolean needsForcedRecovery(GroupStatus group) {
+    if (group.obstacle() == RecoveryObstacle.Kind.NO_MEMBERSHIP) {
+      return hasOnlyRestorableLogs(client.observeGroup(group.id()));
+    }
     if (group.obstacle() != RecoveryObstacle.Kind.WAITING_FOR_MEMBERS) {
       return group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES
           || group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK;
@@ -68,6 +71,11 @@ public final class ForcedRecovery {
             .limit(1)
             .anyMatch(source ->
                 new ForcedRecoveryCheck(view, lostMembers).findAwaitedRecovery(source).isEmpty());
+  }
+
+  private boolean hasOnlyRestorableLogs(GroupView view) {
+    return listLogHolders(view).isEmpty()
+        && new ForcedRecoveryCheck(view, lostMembers).findRestorableLogHolder(null).isPresent();
   }
 
   /**
@@ -126,11 +134,16 @@ public final class ForcedRecovery {
             ? accepted.detail
             : "Group " + group + " is available; nothing was changed.";
       }
+      GroupView.Responder bestHolder = listLogHolders(view).isEmpty() ? null : findBestLog(view);
       Optional<String> awaited =
           check
               .findAwaitedLog()
-              .or(() -> check.findAwaitedRecovery(findBestLog(view)))
-              .or(() -> awaitedDonors);
+              .or(() -> Optional.ofNullable(bestHolder).flatMap(check::findAwaitedRecovery))
+              .or(() -> awaitedDonors)
+              .or(() ->
+                  check
+                      .findRestorableLogHolder(bestHolder)
+                      .map(holder -> requestLogRestore(group, holder)));
       if (awaited.isPresent()) {
         poller.waitFor(awaited.get());
         continue;
@@ -164,6 +177,13 @@ public final class ForcedRecovery {
                   ? "it found a leader or a better log, or restarted"
                   : result.detail()));
     }
+  }
+
+  /** Returns the wait for {@code holder}, which reports the log once it has reopened its volume. */
+  private String requestLogRestore(GroupId group, GroupView.Responder holder) {
+    RequestResult result = client.send(holder.observation(), group, new AdminAction.RestoreLog());
+    return "%s to restore its log, which needs free space for a copy (%s)"
+        .formatted(holder.name(), result.detail());
   }
 
   /** Returns false if {@code source} has given up the forced recovery that it accepted. */

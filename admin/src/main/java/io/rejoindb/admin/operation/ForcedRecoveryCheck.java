@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from one round of answers whether a forced recovery may start: no better log can still
@@ -91,6 +92,26 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
   }
 
   /**
+   * Returns an unnamed empty member that can restore a later log than that of {@code source}.
+   *
+   * @param source null if no member has a log
+   */
+  Optional<GroupView.Responder> findRestorableLogHolder(GroupView.@Nullable Responder source) {
+    return view.getResponders().stream()
+        .filter(responder ->
+            !lostMembers.contains(responder.name()) && responder.report().history() == null)
+        .filter(responder -> {
+          ProcessStatus.SetAsideLog log = findCorruptLog(responder);
+          return log != null
+              && log.restorable()
+              && (source == null
+                  || (hasSameHistory(log, source)
+                      && !describeLaterCorruptLog(responder, source).isEmpty()));
+        })
+        .findFirst();
+  }
+
+  /**
    * Throws if an unnamed member has set aside a log that may be later than that of {@code source}.
    */
   void refuseLaterCorruptLog(GroupView.Responder source) {
@@ -118,14 +139,12 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
 
   private static String describeLaterCorruptLog(
       GroupView.Responder responder, GroupView.Responder source) {
-    ProcessStatus.SetAsideLog log =
-        Objects.requireNonNull(responder.observation().status()).corruptLog();
+    ProcessStatus.SetAsideLog log = findCorruptLog(responder);
     if (log == null) {
       return "";
     }
-    History history = source.report().history();
     LogPosition last = log.lastPosition();
-    if (last != null && history != null && history.id().equals(log.historyId())) {
+    if (last != null && hasSameHistory(log, source)) {
       return last.isAfter(source.report().lastPosition())
           ? " %s has set corrupt data aside, with a later log up to index %s."
               .formatted(responder.name(), last.index())
@@ -135,6 +154,15 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
     return responder.core().membership() == null
         ? " %s has set corrupt data aside, which may have a later log.".formatted(responder.name())
         : "";
+  }
+
+  private static ProcessStatus.@Nullable SetAsideLog findCorruptLog(GroupView.Responder responder) {
+    return Objects.requireNonNull(responder.observation().status()).corruptLog();
+  }
+
+  private static boolean hasSameHistory(ProcessStatus.SetAsideLog log, GroupView.Responder source) {
+    History history = source.report().history();
+    return history != null && history.id().equals(log.historyId());
   }
 
   /** The obstacle of a shorter log may predate the start of {@code source}. */

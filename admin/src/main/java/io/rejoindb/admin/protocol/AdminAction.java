@@ -16,6 +16,7 @@ import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
@@ -34,6 +35,7 @@ public sealed interface AdminAction {
           Map.entry("activate-plan", ActivatePlan.class),
           Map.entry("declare-lost", DeclareLost.class),
           Map.entry("force-recover", ForceRecover.class),
+          Map.entry("restore-log", RestoreLog.class),
           Map.entry("transfer-leadership", TransferLeadership.class),
           Map.entry("replace-member", ReplaceMember.class),
           Map.entry("update-group", UpdateGroup.class),
@@ -112,6 +114,23 @@ public sealed interface AdminAction {
       return acceptDataLoss
           ? replica.forceRecover()
           : RequestResult.reject("accept_data_loss must be true");
+    }
+  }
+
+  /**
+   * Makes an empty replica copy the log that it has set aside. The core only accepts or rejects it,
+   * and the process then reopens its volume.
+   */
+  record RestoreLog() implements AdminAction {
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      Report report = replica.getStatus().report();
+      return report.kind() == MemberKind.DATA
+              && report.representsMember()
+              && report.history() == null
+              && report.leader() == null
+          ? RequestResult.accept("copying the set-aside log")
+          : RequestResult.reject("this member is not an empty replica of a group without a leader");
     }
   }
 

@@ -49,8 +49,13 @@ public record ProcessStatus(
   /** The progress of a snapshot that the process copies. The size is 0 until it is known. */
   public record SnapshotCopy(MemberName source, long copiedBytes, long sizeBytes) {}
 
-  /** A log that was set aside. Each component is null if it could not be read. */
-  public record SetAsideLog(@Nullable HistoryId historyId, @Nullable LogPosition lastPosition) {}
+  /**
+   * A log that was set aside. A component is null if it could not be read.
+   *
+   * @param restorable whether {@link AdminAction.RestoreLog} can copy it
+   */
+  public record SetAsideLog(
+      @Nullable HistoryId historyId, @Nullable LogPosition lastPosition, boolean restorable) {}
 
   public ProcessStatus {
     cores = List.copyOf(cores);

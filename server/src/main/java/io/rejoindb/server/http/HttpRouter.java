@@ -163,6 +163,9 @@ final class HttpRouter {
         requireNonNull(node.findRecordService())
             .requestGroupUpdate(update.format(), update.tokenWindowMillis());
       }
+      if (result.accepted() && action instanceof AdminAction.RestoreLog) {
+        node.requestLogRestore();
+      }
       if (result.accepted() && action instanceof AdminAction.SlotAction slotAction) {
         result =
             SlotActions.runAction(

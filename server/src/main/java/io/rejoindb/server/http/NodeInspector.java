@@ -69,7 +69,9 @@ final class NodeInspector {
         findSlotsReport(),
         metricSources
             .findCorruptLog()
-            .map(log -> new ProcessStatus.SetAsideLog(log.historyId(), log.lastPosition()))
+            .map(log ->
+                new ProcessStatus.SetAsideLog(
+                    log.historyId(), log.lastPosition(), log.restorableHistory() != null))
             .orElse(null));
   }
 

@@ -332,6 +332,12 @@ final class DataMember implements Member {
     }
 
     @Override
+    public void restoreLog() throws IOException {
+      closed = true;
+      storage.restoreLogAndClose();
+    }
+
+    @Override
     public void close() throws IOException {
       if (!closed) {
         storage.close();

@@ -21,6 +21,9 @@ interface Member extends MetricSources {
     default void setCorruptDataAside(boolean hasLeader) throws IOException {
       setDataAside();
     }
+
+    /** Replaces empty data by a restorable set-aside log. Only {@link #close} follows. */
+    default void restoreLog() throws IOException {}
   }
 
   /** Opens a new generation on the volume, and starts the cores. */

@@ -291,6 +291,11 @@ final class Node implements NodeHandle {
   }
 
   @Override
+  public void requestLogRestore() {
+    getSignals().raise(new Signal.RestoreLog());
+  }
+
+  @Override
   public List<LoggedEvent> getRecentEvents() {
     return eventLog.getRecentEvents();
   }

@@ -197,6 +197,9 @@ final class Supervisor {
         } else {
           volume.setDataAside();
         }
+      } else if (signal instanceof Signal.RestoreLog) {
+        node.setState(Phase.STARTING, "copying the set-aside log");
+        volume.restoreLog();
       }
       return signal;
     } finally {

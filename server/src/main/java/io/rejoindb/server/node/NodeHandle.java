@@ -74,6 +74,9 @@ public interface NodeHandle {
    */
   <T> CompletableFuture<T> callCore(GroupId group, Function<Replica, T> action);
 
+  /** Makes the process replace its empty data by its set-aside log, and restart its core. */
+  void requestLogRestore();
+
   /** Returns the last events, oldest first. */
   List<LoggedEvent> getRecentEvents();
 }

@@ -261,6 +261,14 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     }
   }
 
+  /** Like {@link #setDataAsideAndClose}, for {@link Volume#restoreLog}. */
+  public void restoreLogAndClose() throws IOException {
+    stopThreads();
+    try (volume) {
+      volume.restoreLog();
+    }
+  }
+
   /**
    * Drops the operations that have not started, waits for the others and closes the volume. It
    * blocks, so it is not called on the core's thread.

@@ -42,21 +42,7 @@ class CorruptRecoverySourceTest {
 
   @Test
   void recoversFromTheIntactSurvivorOnlyIfTheCorruptOneIsNamed() throws Exception {
-    cluster =
-        new InProcessCluster(
-            directory, new ClusterLayout("t", 1, 5, 0), Map.of("leaders.balance", false));
-    cluster.initialize();
-    assertThat(cluster.execute("SET order " + BLOB_VALUE)).isEqualTo("+OK");
-    cluster.awaitGroup(ServerProcessTest::hasNoLag);
-    cluster.getRun("t-0-1").stop();
-    cluster.getRun("t-0-2").stop();
-    // The remaining quorum includes t-0-0, whose log is then the best.
-    assertThat(cluster.execute("SET later write")).isEqualTo("+OK");
-    cluster.getRun("t-0-0").stop(); // Flushes its store.
-    cluster.abortAll();
-    for (String name : List.of("t-0-2", "t-0-3", "t-0-4")) {
-      ServerProcessTest.replaceByEmptyDirectory(cluster.getVolume(name));
-    }
+    loseThreeVolumes();
     cluster.startAll();
     cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
     Path data = cluster.getVolume("t-0-0").resolve("data-1");
@@ -75,6 +61,36 @@ class CorruptRecoverySourceTest {
         .contains("from the log of t-0-1", laterLog);
     cluster.awaitGroup(GroupStatus::healthy);
     assertThat(cluster.execute("GET order")).isEqualTo(BLOB_VALUE);
+  }
+
+  @Test
+  void restoresTheLaterLogOfAStoreThatCannotBeOpened() throws Exception {
+    loseThreeVolumes();
+    damageFiles(cluster.getVolume("t-0-0").resolve("data-1/store"), "CURRENT", 10);
+    cluster.startAll();
+
+    assertThat(forceRecovery(Set.of())).doesNotContain("corrupt");
+
+    cluster.awaitGroup(GroupStatus::healthy);
+    assertThat(cluster.execute("GET later")).isEqualTo("write");
+  }
+
+  private void loseThreeVolumes() throws Exception {
+    cluster =
+        new InProcessCluster(
+            directory, new ClusterLayout("t", 1, 5, 0), Map.of("leaders.balance", false));
+    cluster.initialize();
+    assertThat(cluster.execute("SET order " + BLOB_VALUE)).isEqualTo("+OK");
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.getRun("t-0-1").stop();
+    cluster.getRun("t-0-2").stop();
+    // The remaining quorum includes t-0-0, whose log is then the best.
+    assertThat(cluster.execute("SET later write")).isEqualTo("+OK");
+    cluster.getRun("t-0-0").stop(); // Flushes its store.
+    cluster.abortAll();
+    for (String name : List.of("t-0-2", "t-0-3", "t-0-4")) {
+      ServerProcessTest.replaceByEmptyDirectory(cluster.getVolume(name));
+    }
   }
 
   private String forceRecovery(Set<MemberName> lostMembers) {

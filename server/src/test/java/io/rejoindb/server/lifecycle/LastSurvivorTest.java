@@ -3,8 +3,8 @@ package io.rejoindb.server.lifecycle;
 import static io.rejoindb.server.lifecycle.CorruptRecoverySourceTest.BLOB_VALUE;
 import static io.rejoindb.server.lifecycle.CorruptRecoverySourceTest.damageFiles;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
@@ -18,7 +18,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only member that still has its volume has a damaged store, and its log from index 1. */
 class LastSurvivorTest {
@@ -60,14 +59,15 @@ class LastSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A store that cannot be opened is set aside together with its log",
-      withExceptions = AdminException.class)
   void keepsItsLogWhenTheStoreCannotBeOpened() throws Exception {
     loseOtherVolumes("24h");
     damageFiles(store, "CURRENT", 10);
     cluster.startAll();
     cluster.getRun(SURVIVOR).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+    ForcedRecovery recovery = new ForcedRecovery(cluster.getAdmin(), Set.of());
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() -> recovery.findEligibleGroups().contains(InProcessCluster.GROUP));
 
     assertRecoversAllRecords();
   }

@@ -167,9 +167,14 @@ public final class VolumeRoot {
 
   /** Atomically makes the staging directory, which is durable, the data directory. */
   public void switchToStagedData() throws IOException {
+    switchToStagedData(identity.state());
+  }
+
+  /** Like {@link #switchToStagedData()}, and saves {@code state} in the same step. */
+  public void switchToStagedData(DurableState state) throws IOException {
     checkInvariant(
         identity.dataCreated(), "no image is installed after the data was set aside", identity);
-    save(new Identity(identity.owner(), identity.dataNumber() + 1, true, identity.state()));
+    save(new Identity(identity.owner(), identity.dataNumber() + 1, true, state));
   }
 
   /**
@@ -182,6 +187,16 @@ public final class VolumeRoot {
           new Identity(
               identity.owner(), identity.dataNumber() + 1, false, identity.state().withoutData()));
     }
+  }
+
+  /** Returns the name that the data directory {@code dataNumber} got when it was last set aside. */
+  public static String findSetAsideDirectory(Disk disk, long dataNumber) throws IOException {
+    String baseName = SET_ASIDE_PREFIX + dataNumber;
+    String name = baseName;
+    for (int suffix = 2; disk.isDirectory(baseName + "." + suffix); suffix++) {
+      name = baseName + "." + suffix;
+    }
+    return name;
   }
 
   /** Deletes the data directories that installed images have replaced. */

@@ -137,21 +137,6 @@ public final class Log extends LogReader implements Closeable {
     releaseSegments(current.segments().subList(0, segmentCount));
   }
 
-  /** Creates a log with the entries from {@code firstIndex} on. The caller syncs its parent. */
-  public void copySuffix(LogIndex firstIndex, String targetDirectory, long saltSeed)
-      throws IOException {
-    LogRange range = getRange();
-    try (Log copy =
-        create(
-            disk, targetDirectory, options, saltSeed, range.getPosition(firstIndex.previous()))) {
-      List<LogEntry> entries;
-      do {
-        entries = readEntries(copy.getRange().lastIndex().next(), range.lastIndex(), SCAN_BYTES);
-        copy.append(entries);
-      } while (!entries.isEmpty());
-    }
-  }
-
   /** Deletes the segments that hold no entry after {@code lastIndex}, and all unused files. */
   public void reclaimSpace(LogIndex lastIndex) throws IOException {
     compact(lastIndex, 0);

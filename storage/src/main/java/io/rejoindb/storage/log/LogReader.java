@@ -88,6 +88,21 @@ public sealed class LogReader permits Log {
     return entries;
   }
 
+  /** Creates a log with the entries from {@code firstIndex} on. The caller syncs its parent. */
+  public void copySuffix(LogIndex firstIndex, String targetDirectory, long saltSeed)
+      throws IOException {
+    LogRange range = getRange();
+    try (Log copy =
+        Log.create(
+            disk, targetDirectory, options, saltSeed, range.getPosition(firstIndex.previous()))) {
+      List<LogEntry> entries;
+      do {
+        entries = readEntries(copy.getRange().lastIndex().next(), range.lastIndex(), SCAN_BYTES);
+        copy.append(entries);
+      } while (!entries.isEmpty());
+    }
+  }
+
   /** Reads every batch that belongs to the log, until {@code isCancelled}. */
   public void verifySegments(BooleanSupplier isCancelled) throws IOException {
     LogLayout snapshot = layout;
