@@ -8,6 +8,8 @@
 
 **Fix.** `DisputeMonitor` holds the requests for slots that gossip gives to another owner with a higher epoch, or that another group reports as its own. It commits nothing, because the view of a lost group never expires, and both groups keep their rows. `claim-slots --resolve-disputes` ends the dispute, and `status --check` fails for slots with no owner or two.
 
+It also [served while the claimant was down](lost-group-returns-after-gossip-restart.md), if gossip had been emptied.
+
 **Open, without a fix while groups start independently: a returning group that reaches no other group still serves.** Compare two runs. In the first, group 1 stops, is given up, and restarts behind a partition. In the second, all groups stop and only group 1 restarts.
 Its volumes, its files and the messages that it gets are the same in both, since the claim could not write to its machines. It must serve in the second, because a group needs only its own members to recover. So it serves in the first.
 

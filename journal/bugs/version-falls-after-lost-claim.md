@@ -10,6 +10,7 @@
 
 **Still open.** The versions fall if the claim is lost before the returned group has that report. It then serves at once, without asking any group, and no group records that it was named as lost.
 Raising the versions at each answer to a confirmation was rejected: it comes after those writes, and each forced recovery in the cluster would use up a range of versions.
+The [stored claims](lost-group-returns-after-gossip-restart.md) do not help: they have no version of a key, and the recovered claimant's view replaces them, as it must for the returned group to serve.
 
 **Cost.** One entry, and a gap in the versions, for each leader during a dispute.
 

@@ -57,6 +57,11 @@ final class ChannelLink implements GossipLink {
   }
 
   @Override
+  public boolean acceptsStoredClaims() {
+    return protocol.isAtLeast(PeerProtocol.V3);
+  }
+
+  @Override
   public boolean isWritable() {
     return channel.isWritable();
   }

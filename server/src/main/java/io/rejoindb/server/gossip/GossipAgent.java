@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.server.gossip.GossipMessage.Claims;
 import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
@@ -16,6 +17,7 @@ import io.rejoindb.server.gossip.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -53,6 +55,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
   private @Nullable ClusterLayout neighborLayout;
+  private @Nullable StoredClaimsFile claimsFile;
   private long tickCount;
   private boolean isStarting;
   private boolean isClosed;
@@ -142,6 +145,20 @@ public final class GossipAgent implements OutsideWatermarks {
     return memberNameStore;
   }
 
+  void mergeStoredClaims(List<StoredClaims> entries) {
+    entries.forEach(flood::mergeStoredClaims);
+  }
+
+  void attachClaimsFile(StoredClaimsFile file) {
+    claimsFile = file;
+  }
+
+  CompletableFuture<?> saveStoredClaims() {
+    return claimsFile == null
+        ? CompletableFuture.allOf()
+        : claimsFile.saveEntries(topology.listStoredClaims());
+  }
+
   private void openLink(GossipLink link) {
     acceptLink(link);
     flood.addLink(link);
@@ -155,6 +172,7 @@ public final class GossipAgent implements OutsideWatermarks {
     switch (message) {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
+      case Claims(var entry) -> flood.mergeStoredClaims(entry);
       case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
@@ -181,6 +199,9 @@ public final class GossipAgent implements OutsideWatermarks {
             name ->
                 topology.findAddress(name).filter(_ -> !name.equals(topology.getSelf().name())));
     memberNameStore.saveChanges();
+    if (claimsFile != null && !claimsFile.isSaving()) {
+      saveStoredClaims();
+    }
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();

@@ -8,6 +8,7 @@ import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.server.gossip.GossipMessage.Claims;
 import io.rejoindb.server.gossip.GossipMessage.Digest;
 import io.rejoindb.server.gossip.GossipMessage.Views;
 import io.rejoindb.server.gossip.GossipMessage.WatermarkRequest;
@@ -27,6 +28,7 @@ public final class GossipCodec {
   private static final int WATERMARKS = 1;
   private static final int WATERMARK_REQUEST = 2;
   private static final int DIGEST = 3;
+  private static final int STORED_CLAIMS = 4;
 
   private GossipCodec() {}
 
@@ -56,6 +58,17 @@ public final class GossipCodec {
         new Watermark(ValueCodec.readHistoryId(in), in.readInt(), ValueCodec.readPosition(in)));
   }
 
+  static void writeStoredClaims(Encoder out, StoredClaims entry) {
+    ValueCodec.writeGroupId(out, entry.group());
+    out.writeLong(entry.version());
+    out.writeList(entry.claims(), GossipCodec::writeClaim);
+  }
+
+  static StoredClaims readStoredClaims(Decoder in) {
+    return new StoredClaims(
+        ValueCodec.readGroupId(in), in.readLong(), in.readList(GossipCodec::readClaim));
+  }
+
   private static void writeMessage(Encoder out, GossipMessage message) {
     boolean hasClaims =
         message instanceof Views(var views)
@@ -69,6 +82,10 @@ public final class GossipCodec {
       case Views(var views) -> {
         out.writeByte(VIEWS);
         out.writeList(views, (_, view) -> writeView(out, view, hasClaims));
+      }
+      case Claims(var entry) -> {
+        out.writeByte(STORED_CLAIMS);
+        writeStoredClaims(out, entry);
       }
       case Watermarks(var watermarks) -> {
         out.writeByte(WATERMARKS);
@@ -91,6 +108,7 @@ public final class GossipCodec {
       case DIGEST ->
           new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
       case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
+      case STORED_CLAIMS -> new Claims(readStoredClaims(in));
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
       default -> throw new MalformedDataException("unknown gossip message type " + type);

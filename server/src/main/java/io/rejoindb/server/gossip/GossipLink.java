@@ -14,6 +14,11 @@ public interface GossipLink {
     return true;
   }
 
+  /** Returns whether the other end can decode {@link GossipMessage.Claims}. */
+  default boolean acceptsStoredClaims() {
+    return true;
+  }
+
   /** Returns false while the send buffer is full. */
   boolean isWritable();
 

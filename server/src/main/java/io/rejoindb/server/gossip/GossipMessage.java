@@ -19,6 +19,9 @@ public sealed interface GossipMessage {
   /** Views to merge. */
   record Views(List<GroupView> views) implements GossipMessage {}
 
+  /** The stored claims of one group, from peer protocol 3 on. */
+  record Claims(StoredClaims entry) implements GossipMessage {}
+
   /** Watermarks to keep, or the answer to a {@link WatermarkRequest}. */
   record Watermarks(List<GroupWatermark> watermarks) implements GossipMessage {}
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +39,7 @@ public final class Topology {
 
   private final FormerLeaders formerLeaders = new FormerLeaders();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
+  private final Map<GroupId, StoredClaims> storedClaimsByGroup = new ConcurrentSkipListMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
 
@@ -363,7 +365,9 @@ public final class Topology {
       views = grown;
     }
     views.set(view.group().value(), view);
-    if (!view.claims().equals(current == null ? List.of() : current.claims())) {
+    boolean hasStoredClaimsChanged = updateStoredClaims(view);
+    if (hasStoredClaimsChanged
+        || !view.claims().equals(current == null ? List.of() : current.claims())) {
       invalidateSlotMap();
       claimListeners.forEach(Runnable::run);
     }
@@ -372,6 +376,48 @@ public final class Topology {
       updateOwnLeader();
     }
     return true;
+  }
+
+  /** A view replaces the stored claims whatever its version, which falls after a rollback. */
+  private boolean updateStoredClaims(GroupView view) {
+    StoredClaims current = storedClaimsByGroup.get(view.group());
+    List<SlotClaim> published = StoredClaims.extractClaims(view);
+    if (published.equals(current == null ? List.of() : current.claims())) {
+      return false;
+    }
+    long version =
+        current == null ? view.version() : Math.max(view.version(), current.version() + 1);
+    storedClaimsByGroup.put(view.group(), new StoredClaims(view.group(), version, published));
+    return true;
+  }
+
+  /** Stores {@code entry} if it is newer and its group has no view, and returns whether it did. */
+  boolean mergeStoredClaims(StoredClaims entry) {
+    StoredClaims current = storedClaimsByGroup.get(entry.group());
+    if (findView(entry.group()) != null
+        || (current != null && entry.version() <= current.version())) {
+      return false;
+    }
+    storedClaimsByGroup.put(entry.group(), entry);
+    claimListeners.forEach(Runnable::run);
+    return true;
+  }
+
+  List<StoredClaims> listStoredClaims() {
+    return List.copyOf(storedClaimsByGroup.values());
+  }
+
+  /** Returns the ranges that each group owns by its view, or by its stored claims without one. */
+  public List<SlotClaim> listOwnerHints() {
+    // The views are read last, so that a concurrent merge cannot hide a group from both passes.
+    List<SlotClaim> hints = new ArrayList<>();
+    for (StoredClaims entry : storedClaimsByGroup.values()) {
+      if (findView(entry.group()) == null) {
+        hints.addAll(entry.claims());
+      }
+    }
+    getViews().forEach(view -> hints.addAll(view.listOwnedClaims()));
+    return hints;
   }
 
   private void updateOwnLeader() {

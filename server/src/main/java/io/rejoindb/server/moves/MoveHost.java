@@ -119,7 +119,7 @@ public final class MoveHost implements MovePort {
 
   @Override
   public List<SlotClaim> listOwnerHints() {
-    return topology.getViews().stream().flatMap(view -> view.listOwnedClaims().stream()).toList();
+    return topology.listOwnerHints();
   }
 
   @Override

@@ -1,0 +1,26 @@
+package io.rejoindb.server.gossip;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+
+/**
+ * The ranges of {@code group} that a lost group may own too. Every replica stores them, so that a
+ * lost group that returns learns of them while {@code group} has no view.
+ *
+ * @param version at least that of the view which had {@code claims}
+ * @param claims empty once the group has no such range left, which replaces older copies
+ */
+public record StoredClaims(GroupId group, long version, List<SlotClaim> claims) {
+  public StoredClaims {
+    claims = List.copyOf(claims);
+  }
+
+  /** Returns the owned ranges of {@code view} whose epoch follows the skipping of a lost group. */
+  static List<SlotClaim> extractClaims(GroupView view) {
+    return view.listOwnedClaims().stream()
+        .filter(claim -> SlotAssignment.getGeneration(claim.epoch()) > 0)
+        .toList();
+  }
+}

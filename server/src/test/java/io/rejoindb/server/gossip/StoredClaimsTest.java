@@ -1,0 +1,117 @@
+package io.rejoindb.server.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.PeerProtocol;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Group 0 has claimed slots of the lost group 1, and every process has restarted since. */
+class StoredClaimsTest {
+  private static final SlotClaim CLAIM =
+      new SlotClaim(
+          new SlotRange(6000, 6009),
+          new GroupId(0),
+          SlotAssignment.startGeneration(SlotAssignment.computeAdoptionEpoch(0), 0));
+  private static final String CLAIMANT = "orders-0-0";
+  private static final String RETURNED_MEMBER = "orders-1-0";
+  private static final String VOLUME_OWNER = "orders-2-0";
+
+  @TempDir Path directory;
+  private LocalDisk disk;
+  private GossipCluster cluster;
+
+  @BeforeEach
+  void claimSlotsAndRestart() throws IOException {
+    disk = LocalDisk.lock(directory);
+    cluster = new GossipCluster(3);
+    cluster.startAll();
+    cluster.getMember(VOLUME_OWNER).gossip.attachVolume(disk, Runnable::run);
+    cluster.getMember(CLAIMANT).startLeading(2, 1);
+    cluster
+        .getMember(CLAIMANT)
+        .gossip
+        .onOwnershipChanged(
+            SlotOwnership.createInitial(List.of())
+                .assignSlots(new SlotSet(List.of(CLAIM.slots())), CLAIM.epoch(), null));
+    waitForHints(List.of(CLAIM));
+    cluster.close();
+    cluster = new GossipCluster(3);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+    disk.close();
+  }
+
+  @Test
+  void spreadsTheClaimWhileTheClaimantHasNoLeader() {
+    startMembers();
+
+    waitForHints(List.of(CLAIM));
+  }
+
+  @Test
+  void viewReplacesTheStoredClaimEvenWithALowerVersion() {
+    startMembers();
+    waitForHints(List.of(CLAIM));
+
+    cluster.getMember(CLAIMANT).startLeading(1, 1);
+
+    waitForHints(List.of());
+    await().until(() -> StoredClaimsFile.readEntries(disk).getFirst().claims().isEmpty());
+  }
+
+  @Test
+  void laterEntryWithoutClaimsReplacesAnOutdatedOne() {
+    StoredClaims outdated = StoredClaimsFile.readEntries(disk).getFirst();
+    cluster.startAll();
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+
+    topology.mergeStoredClaims(outdated);
+    topology.mergeStoredClaims(new StoredClaims(CLAIM.owner(), outdated.version() + 1, List.of()));
+    topology.mergeStoredClaims(outdated);
+
+    assertThat(topology.listOwnerHints()).isEmpty();
+  }
+
+  @Test
+  void sendsNoStoredClaimsToAnEarlierBuild() {
+    cluster.protocol = PeerProtocol.V2;
+    startMembers();
+
+    cluster.getMember(VOLUME_OWNER).startLeading(1, 1);
+
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+    await().until(() -> topology.findView(new GroupId(2)) != null);
+    assertThat(topology.listOwnerHints()).isEmpty();
+  }
+
+  private void startMembers() {
+    cluster.startAll();
+    Gossip gossip = cluster.getMember(VOLUME_OWNER).gossip;
+    gossip.readVolume(disk);
+    gossip.attachVolume(disk, Runnable::run);
+  }
+
+  private void waitForHints(List<SlotClaim> expectedHints) {
+    await()
+        .until(() ->
+            cluster.getMembers().stream()
+                .allMatch(member -> member.topology.listOwnerHints().equals(expectedHints)));
+  }
+}
