@@ -6,7 +6,7 @@
 
 **Cause.** Only `--resolve-disputes` raised the versions of the remaining owner. This dispute ended when its hint disappeared.
 
-**Fix.** When the other owner's report confirms a dispute, a group continues above that report's version, with the gap of a claim. It does so once per dispute and leader, since two such groups would otherwise raise each other without end.
+**Fix.** When the other owner's report confirms a dispute, a group continues above that report's version, with [half the gap of a claim](version-falls-after-lost-raise.md). It does so once per dispute and leader, since two such groups would otherwise raise each other without end.
 
 **Still open.** The versions fall if the claim is lost before the returned group has that report. It then serves at once, without asking any group, and no group records that it was named as lost.
 Raising the versions at each answer to a confirmation was rejected: it comes after those writes, and each forced recovery in the cluster would use up a range of versions.

@@ -392,6 +392,17 @@ class ReturnedGroupTest {
     assertThat(first.call("INCR {s}")).isEqualTo("1");
   }
 
+  @Test
+  void onlyRestoredGroupCancelsItsMoveToAGroupThatItsBackupLacks() {
+    lost.moveSlots(SLOTS, first);
+    cluster.startMoveAndHold(SLOTS, request -> request instanceof MoveRequest.Copy);
+    cluster.groups.retainAll(List.of(first));
+    first.restoreBackup(first.replica.log.size());
+
+    assertThat(first.call("GET {t}")).isEqualTo("new");
+    assertThat(first.call("FLUSHALL")).isEqualTo("OK");
+  }
+
   /** Recovers {@code source} from {@code entryCount} entries, and then from its present log. */
   private void moveSlotsInASiblingHistory(Group source, int entryCount) {
     SteppedReplica longerLog = source.replica;
@@ -430,6 +441,29 @@ class ReturnedGroupTest {
       withExceptions = AssertionError.class)
   void versionsOfAReturnedGroupExceedThoseOfAClaimThatItNeverSaw() {
     assertVersionsExceedALostClaim(false);
+  }
+
+  @Test
+  void versionsExceedThoseThatALostLogIssuedDuringADispute() {
+    first.moveSlots(SteppedCluster.getSlotOfTag("s"), lost);
+    int entryCount = lost.replica.log.size();
+    third.forceRecover(third.replica.log.size());
+    third.call("DBSIZE");
+    cluster.isolateGroups(lost);
+    third.claimSlots(SLOTS, lost.id);
+    cluster.messages.clear();
+    cluster.isolateGroups();
+    third.publishHints();
+    for (int leaderCount = 0; leaderCount < 20; leaderCount++) {
+      lost.replica.restartSession();
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+    lost.call("SET {s} lost");
+    long lostVersion = Long.parseLong(lost.call("RJ.VERSION {s}"));
+
+    lost.forceRecover(entryCount);
+    lost.call("SET {s} later");
+    assertThat(Long.parseLong(lost.call("RJ.VERSION {s}"))).isGreaterThan(lostVersion);
   }
 
   private void assertVersionsExceedALostClaim(boolean isDisputeSeen) {

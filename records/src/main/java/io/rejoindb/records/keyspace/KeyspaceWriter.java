@@ -45,6 +45,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   boolean hasFlushed;
 
   private boolean startsHistory;
+  private DisputeRow initialDisputeRow = DisputeRow.EMPTY;
   private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
   private Timeline timeline = new Timeline(List.of(), EntryMark.NONE);
@@ -67,6 +68,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
     timeline = Timeline.read(overlay);
+    initialDisputeRow = DisputeRow.readRow(overlay);
     tokens.startSession();
   }
 
@@ -159,6 +161,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Returns whether the session's first entry is the first of a recovered or restored history. */
   public boolean startsHistory() {
     return startsHistory;
+  }
+
+  /** Returns the row as of the start of the session, which needs it before any task runs. */
+  public DisputeRow getInitialDisputeRow() {
+    return initialDisputeRow;
   }
 
   /** Returns the ownership in the open entry. */

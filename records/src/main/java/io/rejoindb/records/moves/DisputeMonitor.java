@@ -5,8 +5,8 @@ import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.records.keyspace.VersionEpochs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +25,16 @@ import java.util.concurrent.TimeUnit;
 final class DisputeMonitor {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Two days of 200,000 writes per second. No group is told of a raise, so a later confirmation or
+   * claim must exceed it by its own gap, which is at least twice as large.
+   */
+  private static final long VERSION_GAP = OwnershipConfirmer.MIN_VERSION_GAP / 2;
+
+  final StoredDisputes storedDisputes;
   private final MoveContext context;
   private final Map<GroupId, BitSet> hintedSlotsByGroup = new TreeMap<>();
   private final Map<GroupId, BitSet> reportedSlotsByGroup = new TreeMap<>();
-
-  /** The disputes that last without a hint, since a group publishes none until it is confirmed. */
-  private final Map<GroupId, BitSet> unhintedSlotsByGroup = new TreeMap<>();
-
   private final Set<GroupId> polledGroups = new TreeSet<>();
 
   /** The groups above whose versions this group has continued during the present dispute. */
@@ -39,6 +42,7 @@ final class DisputeMonitor {
 
   DisputeMonitor(MoveContext context) {
     this.context = context;
+    storedDisputes = new StoredDisputes(context, this::updateDisputes);
   }
 
   /** Returns whether another group owns slots after a forced recovery, a restore or a claim. */
@@ -69,13 +73,6 @@ final class DisputeMonitor {
         }
       }
     }
-    unhintedSlotsByGroup.forEach((group, unhinted) -> {
-      unhinted.and(reportedSlotsByGroup.getOrDefault(group, new BitSet()));
-      unhinted.and(own.getOwnedSlots().toBits());
-      if (!unhinted.isEmpty()) {
-        hintedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet()).or(unhinted);
-      }
-    });
     reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
     hintedSlotsByGroup.forEach((group, hinted) -> {
       BitSet reported = reportedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet());
@@ -85,30 +82,29 @@ final class DisputeMonitor {
         context.writer.scheduleTask(CHECK_INTERVAL_NANOS, () -> pollGroup(group));
       }
     });
-    context.writer.setDisputedSlots(SlotSet.ofBits(disputed));
+    context.writer.setDisputedSlots(
+        SlotSet.ofBits(disputed).union(storedDisputes.getSlots().intersect(own.getOwnedSlots())));
+    storedDisputes.scheduleSurvey();
   }
 
   /**
-   * Holds at once the slots that a confirmation has kept although {@code reports} own them, and
-   * returns them. An unconfirmed owner counts if it may not yield either.
+   * Holds at once the slots that a confirmation keeps although {@code reports} contest them.
+   * Returns those and the slots with a second owner. An unconfirmed owner counts if it may not
+   * yield either.
    */
-  SlotSet addReports(SlotSet keptSlots, List<MoveReply.Report> reports) {
+  SlotSet addReports(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
     reportedSlotsByGroup.clear();
-    SlotSet disputed = SlotSet.EMPTY;
+    storedDisputes.storeSlots(keyspace, reports);
+    SlotSet disputed = storedDisputes.getSlots();
+    context.writer.setDisputedSlots(disputed);
     for (MoveReply.Report report : reports) {
       SlotOwnership other = report.ownership();
-      SlotSet shared =
-          other
-              .getConfirmedSlots()
-              .union(other.getUnverifiedSlots().intersect(other.getOwnedSlots()))
-              .intersect(keptSlots);
-      reportedSlotsByGroup.put(report.group(), shared.toBits());
-      unhintedSlotsByGroup.put(
-          report.group(), shared.intersect(other.getUnverifiedSlots()).toBits());
-      disputed = disputed.union(shared);
+      disputed =
+          disputed
+              .union(other.getConfirmedSlots())
+              .union(other.getUnverifiedSlots().intersect(other.getOwnedSlots()));
     }
-    context.writer.setDisputedSlots(disputed);
-    return disputed;
+    return disputed.intersect(keyspace.getOwnership().getOwnedSlots());
   }
 
   /** Discards the last reports of {@code lostGroups}. One that returns reports again. */
@@ -146,7 +142,7 @@ final class DisputeMonitor {
    * above {@code otherVersion} covers that owner's writes until then.
    */
   private void raiseVersions(long otherVersion) {
-    long version = VersionEpochs.computeAdoptionVersion(otherVersion, context.port.drawMoveId());
+    long version = otherVersion + VERSION_GAP;
     context
         .writer
         .openQueue()

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a group's disputes at an administrator's request. The group gives up the slots whose other
- * owner answers, even those that it serves after a claim, and keeps those whose other owner is
- * lost.
+ * owner answers, even those that it serves after a claim, and the disputed ones of which a move has
+ * a competing copy. It keeps those whose other owner is lost.
  */
 final class DisputeResolver {
   private final MoveContext context;
+  private final StoredDisputes storedDisputes;
   private final SlotOwnership initialOwnership;
   private final Consumer<RequestResult> callback;
   private final Consumer<RequestResult> onNoDispute;
@@ -30,10 +31,12 @@ final class DisputeResolver {
   /** If no slot is disputed, {@code onNoDispute} gets the refusal instead of {@code callback}. */
   DisputeResolver(
       MoveContext context,
+      StoredDisputes storedDisputes,
       List<GroupId> lostGroups,
       Consumer<RequestResult> callback,
       Consumer<RequestResult> onNoDispute) {
     this.context = context;
+    this.storedDisputes = storedDisputes;
     initialOwnership = context.getCommittedOwnership();
     slots = context.writer.getDisputedSlots();
     this.callback = callback;
@@ -74,7 +77,12 @@ final class DisputeResolver {
       return;
     }
     MoveReply.Report report = reports.get(reportIndex);
-    SlotSet shared = report.ownership().getOwnedSlots().intersect(slots);
+    SlotSet shared =
+        report.ownership().moves().stream()
+            .filter(SlotMove::isImport)
+            .map(SlotMove::slots)
+            .reduce(report.ownership().getOwnedSlots(), SlotSet::union)
+            .intersect(slots);
     if (shared.isEmpty()) {
       raiseVersions(reports, reportIndex + 1);
       return;
@@ -159,15 +167,17 @@ final class DisputeResolver {
     if (refusal != null) {
       return refusal;
     }
-    SlotSet kept = slots;
-    for (MoveReply.Report report : reports) {
-      SlotSet yielded = report.ownership().getOwnedSlots().intersect(slots);
-      if (!yielded.isEmpty()) {
-        // The lowest epoch marks the rows as older than those of any other owner.
-        own = own.assignSlots(yielded, 0, null).withNeedsConfirmation(true);
-        kept = kept.subtract(yielded);
-      }
+    SlotSet yielded =
+        reports.stream()
+            .map(report -> report.ownership().getOwnedSlots())
+            .reduce(storedDisputes.findContestedSlots(own, reports), SlotSet::union)
+            .intersect(slots);
+    storedDisputes.removeSlots(keyspace, slots);
+    if (!yielded.isEmpty()) {
+      // The lowest epoch marks the rows as older than those of any other owner.
+      own = own.assignSlots(yielded, 0, null).withNeedsConfirmation(true);
     }
+    SlotSet kept = slots.subtract(yielded);
     long highestEpoch = OwnershipConfirmer.findHighestEpoch(context, reports, kept);
     long epoch =
         OwnershipConfirmer.chooseGeneration(

@@ -61,14 +61,21 @@ final class MoveSession {
           .openQueue()
           .addTask(_ -> GroupIdLimitRow.lowerLimit(keyspace, context.port.getGroupIdLimit()));
     }
+    // A backup can omit every other group, even the target of a move.
+    boolean hasHadPeers =
+        context.getGroupIdLimit() > 1 || (isRestoring && keyspace.getOwnership().revision() > 0);
     if (keyspace.startsHistory()
         && keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
-        && context.getGroupIdLimit() > 1) {
+        && hasHadPeers) {
       OwnershipConfirmer.startHistory(keyspace, context.writer.getSession().history());
       context.storeGroupIdLimit(() -> {});
       if (isRestoring) {
         context.writer.openQueue().addTask(Retirement::cancelRetirement);
         context.writer.openQueue().addTask(AnnouncedVersionRow::advanceRange);
+        context
+            .writer
+            .openQueue()
+            .addTask(_ -> disputeMonitor.storedDisputes.removeSlots(keyspace, SlotSet.ALL));
       }
     } else {
       updateDrivers();
@@ -215,7 +222,8 @@ final class MoveSession {
             callback.accept(result);
           }
         };
-    new DisputeResolver(context, lostGroups, onResolved, deleteRows).start(REQUEST_TIMEOUT_NANOS);
+    new DisputeResolver(context, disputeMonitor.storedDisputes, lostGroups, onResolved, deleteRows)
+        .start(REQUEST_TIMEOUT_NANOS);
   }
 
   /** Once the survey has ended, the confirmation follows without a further condition. */

@@ -34,7 +34,7 @@ final class OwnershipConfirmer {
   static final long EPOCH_INCREMENT = SlotAssignment.CONFIRMATION_EPOCH_STEP;
 
   /** Four days of 200,000 writes per second, and a thousandth of a history's range. */
-  private static final long MIN_VERSION_GAP = 1L << 36;
+  static final long MIN_VERSION_GAP = 1L << 36;
 
   private final MoveContext context;
   private final DisputeMonitor disputeMonitor;
@@ -205,7 +205,7 @@ final class OwnershipConfirmer {
             requireNonNull(survey),
             reports,
             findHighestEpoch(context, reports, kept) + EPOCH_INCREMENT);
-    SlotSet disputed = disputeMonitor.addReports(kept, reports);
+    SlotSet disputed = disputeMonitor.addReports(keyspace, reports);
     SlotSet verified =
         requireNonNull(survey).hasSkippedLostGroup()
             ? SlotSet.EMPTY
@@ -313,6 +313,7 @@ final class OwnershipConfirmer {
                   }
                 }));
     // The higher epoch may belong to an older copy, which a yield would let its group serve.
+    unorderedSlots.and(disputeMonitor.storedDisputes.findContestedSlots(own, reports).toBits());
     unorderedSlots.stream()
         .filter(slot -> reports.stream().anyMatch(report -> report.ownership().acceptsSlot(slot)))
         .forEach(slot -> {

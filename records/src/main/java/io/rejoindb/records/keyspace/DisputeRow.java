@@ -1,0 +1,98 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowReader;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The row with the slots that a confirmation has kept although another group may have newer rows.
+ * No leader serves them. Earlier builds ignore it. Only a task may write it.
+ */
+public final class DisputeRow {
+  public static final DisputeRow EMPTY = new DisputeRow(List.of());
+
+  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'd'));
+
+  /** The group owned {@code slots} in {@code rowEpoch} when it last served them. */
+  private record Dispute(SlotSet slots, long rowEpoch) {
+    static void write(Encoder out, Dispute dispute) {
+      out.writeList(dispute.slots.ranges(), OwnershipRows::encodeRange);
+      out.writeLong(dispute.rowEpoch);
+    }
+
+    static Dispute read(Decoder in) {
+      return new Dispute(new SlotSet(in.readList(OwnershipRows::decodeRange)), in.readLong());
+    }
+  }
+
+  private final List<Dispute> disputes;
+
+  private DisputeRow(List<Dispute> disputes) {
+    this.disputes = disputes;
+  }
+
+  /** Returns the row for {@code slots}, each with its epoch in {@code ownership}. */
+  public static DisputeRow createRow(SlotSet slots, SlotOwnership ownership) {
+    Map<Long, BitSet> slotsByEpoch = new TreeMap<>();
+    slots.toBits().stream()
+        .forEach(slot ->
+            slotsByEpoch.computeIfAbsent(ownership.getEpoch(slot), _ -> new BitSet()).set(slot));
+    return new DisputeRow(
+        slotsByEpoch.entrySet().stream()
+            .map(entry -> new Dispute(SlotSet.ofBits(entry.getValue()), entry.getKey()))
+            .toList());
+  }
+
+  static DisputeRow readRow(RowReader rows) {
+    byte[] row = rows.getValue(KEY);
+    return row == null
+        ? EMPTY
+        : new DisputeRow(Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(Dispute::read)));
+  }
+
+  /** Removes {@code slots} from the stored row, which it reads first. */
+  public static void removeSlots(KeyspaceWriter keyspace, SlotSet slots) {
+    readRow(keyspace.overlay).withoutSlots(slots).writeRow(keyspace);
+  }
+
+  public void writeRow(KeyspaceWriter keyspace) {
+    if (disputes.isEmpty()) {
+      keyspace.overlay.deleteRow(KEY);
+    } else {
+      keyspace.overlay.putRow(
+          KEY, Encoder.encode(disputes, (out, list) -> out.writeList(list, Dispute::write)));
+    }
+  }
+
+  public SlotSet getSlots() {
+    return disputes.stream().map(Dispute::slots).reduce(SlotSet.EMPTY, SlotSet::union);
+  }
+
+  public DisputeRow withoutSlots(SlotSet slots) {
+    return new DisputeRow(
+        disputes.stream()
+            .map(dispute -> new Dispute(dispute.slots.subtract(slots), dispute.rowEpoch))
+            .filter(dispute -> !dispute.slots.isEmpty())
+            .toList());
+  }
+
+  /** Returns {@code own} with each disputed slot in the epoch in which it was last served. */
+  public SlotOwnership restoreEpochs(SlotOwnership own) {
+    SlotSet owned = own.getOwnedSlots();
+    SlotOwnership restored = own;
+    for (Dispute dispute : disputes) {
+      restored = restored.assignSlots(dispute.slots.intersect(owned), dispute.rowEpoch, null);
+    }
+    return restored;
+  }
+}
