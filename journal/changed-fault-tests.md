@@ -37,7 +37,20 @@ Another second reader read the edits from b3c26fd9 to e0523b76, and the replacem
 | `MoveStarvationTest`, `SlotSizesTest`, `BlobSlotSizesTest`, `RequestMutation` | Writes during the move, a new parameter whose 0 is the old case, a moved anchor and a new mutant | As strict or stricter: the same delays and bounds |
 | `SimulatedStorage`, `FakeCluster` | They follow the product: its verification for a recovery, and a replacement that only the leader logs | As strict. No checker changed. |
 | `ConsensusNetworkTest`, `PipelineRefusalTest`, `ReturnedGroupTest`, `RecoveringClients` | New cases and extracted helpers | As strict |
-| `EarlierBuildTest.earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog` | It replaces a [reproduction](bugs/downgrade-after-leader-crash.md) that waits for the flush which the fix prevents | As strict on the corrupt volume. It waits 2 s instead of for the flush, and checks the presence of each value instead of its length. |
+| `EarlierBuildTest.earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog` | It replaces a [reproduction](bugs/downgrade-after-leader-crash.md) that waits for the flush which the fix prevents | As strict on the corrupt volume. It waits 2 s instead of for the flush, and checks the presence of each value instead of its length. It failed in a run with ad7e6fde as the new build. |
+
+## Reproductions that reject a correct fix
+
+These stop during their setup on e0523b76. That second reader ran an adapted copy of each once, and all passed.
+
+| Reproduction | Why it stops, and the adaptation | Replacement | Verdict |
+| --- | --- | --- | --- |
+| An [abandoned](bugs/abandoned-force-recover-wipes-live-group.md) and an [interrupted](bugs/interrupted-force-recover-blocks-intact-volumes.md) `force-recover` | The command waits for stopped members. The copies name them with `--lost-member`. | `AbandonedForceRecoverTest` | Stricter: the group must serve |
+| A [refused claim](bugs/refused-lost-group-stays.md), and a [claim with older rows](bugs/claim-prefers-older-copy.md) | The same, for [other groups' members](bugs/force-recover-misses-successor.md) | `SlotOwnerTest` | As strict on the cause and the answers, but in one process |
+| A recovery beside an [unknown group](bugs/recovery-skips-unknown-group.md), also [after growth from one group](bugs/grown-cluster-skips-confirmation.md) | The same | `SlotOwnerTest`, `RecoveryOperationsTest` | As strict for the command and for the leader. Neither checks the step between them, in which `SlotActions` passes the announcement on. |
+| The [feed at a deposed leader](bugs/feed-current-at-deposed-leader.md) | A redirected connection [closes](bugs/pipeline-hole.md). The copy declares `independent-writes`. | `DeposedLeaderFeedTest` | Stricter in each round, since it requires an error, with 3 rounds instead of 8 |
+| A [write to a slot that stays](bugs/wrong-moved-for-staying-slot.md) | The same close, after the right replies. The copy reconnects, and failed on ad7e6fde. | `SlotMoveTest`, `PipelineRefusalTest` | Stricter: the write must be executed |
+| A [downgrade after a crash](bugs/downgrade-after-leader-crash.md) | It waits for a flush that the fix prevents. The copy tolerates the timeout. | `EarlierBuildTest` | See above |
 
 ## Arguments
 
