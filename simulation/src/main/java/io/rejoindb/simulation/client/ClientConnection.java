@@ -157,7 +157,8 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
             () -> {
               if (!isClosed) {
                 readReplies();
-                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS) && !history.hasBlockedOperation()) {
+                if (!history.isRefusedFor(MAX_REFUSAL_MILLIS)
+                    && !history.hasBlockedOperation(host.hasBeenPaused())) {
                   host.checkClosedConnection();
                 }
                 close();

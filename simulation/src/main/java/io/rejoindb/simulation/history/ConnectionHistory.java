@@ -53,12 +53,14 @@ public final class ConnectionHistory {
    * Returns whether an operation was not executed behind a refused write that it must not pass, and
    * its close may still be due. That close follows the reply at once, unless the server had to send
    * the reply early to make room for later operations.
+   *
+   * @param hasServerPaused whether a pause of the server may have delayed the close further
    */
-  public boolean hasBlockedOperation() {
+  public boolean hasBlockedOperation(boolean hasServerPaused) {
     int minIndex =
         repliedCount == 0 ? 0 : operations.get(repliedCount - 1).pipeline.firstPendingIndex;
-    // One interval could be a pause of the server.
-    int minEarlyIndex = findIndexBeforeCloseDelay(findIndexBeforeCloseDelay(repliedCount - 1) - 1);
+    int delayIndex = findIndexBeforeCloseDelay(repliedCount - 1);
+    int minEarlyIndex = hasServerPaused ? findIndexBeforeCloseDelay(delayIndex - 1) : delayIndex;
     List<Operation> candidates =
         operations.stream()
             .filter(each ->

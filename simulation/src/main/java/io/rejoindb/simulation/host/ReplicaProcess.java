@@ -40,6 +40,7 @@ public final class ReplicaProcess {
   private long verificationTime;
   private long imageDelay;
   private boolean paused;
+  private boolean hasBeenPaused;
   private boolean diskHung;
   private long syncDelay;
   private long applyDelay;
@@ -124,8 +125,13 @@ public final class ReplicaProcess {
     return paused;
   }
 
+  public boolean hasBeenPaused() {
+    return hasBeenPaused;
+  }
+
   public void pause() {
     paused = true;
+    hasBeenPaused = true;
   }
 
   /** Resumes the threads. What became due meanwhile runs in order, but not necessarily at once. */
@@ -229,7 +235,7 @@ public final class ReplicaProcess {
     CoreHost core = getCore();
     if (core != null && !diskHung) {
       crashAfter(random.nextInt(MAX_OPERATIONS_BEFORE_CRASH), cause);
-      paused = true;
+      pause();
       core.getStorage().runPendingRequests();
     }
     exit(cause);

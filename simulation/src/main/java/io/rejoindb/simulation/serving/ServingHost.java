@@ -192,6 +192,10 @@ public final class ServingHost implements LocalReplica {
     requests.requestGroupState(new GroupState(format, groupSettings));
   }
 
+  public boolean hasBeenPaused() {
+    return process.hasBeenPaused();
+  }
+
   /** Fails the run unless the frontend has had a reason to close a connection. */
   public void checkClosedConnection() {
     if (frontend.getMetrics().getCount(FrontendCounter.CONNECTIONS_EVICTED) > 0) {
