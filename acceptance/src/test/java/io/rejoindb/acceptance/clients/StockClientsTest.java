@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lettuce.core.RedisException;
+import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.rejoindb.acceptance.fixture.Cli;
@@ -18,13 +20,16 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -153,19 +158,44 @@ class StockClientsTest {
       withExceptions = {AssertionError.class, RedisException.class})
   @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
   void lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup() throws Exception {
+    assertThat(killLeaderOfConnection(_ -> 1).keysLegacy("*"))
+        .containsExactly(KEY_OF_EACH_GROUP.getLast());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library reroutes a waiting KEYS to its default connection, which refuses it",
+      withExceptions = RedisException.class)
+  void lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup() throws Exception {
+    AtomicInteger groupIndex = new AtomicInteger();
+    var commands =
+        killLeaderOfConnection(connection -> {
+          byte[] defaultNodeId = HexFormat.of().parseHex(connection.sync().clusterMyId());
+          groupIndex.set(new String(defaultNodeId, UTF_8).startsWith("orders-0-") ? 1 : 0);
+          return groupIndex.get();
+        });
+
+    assertThat(commands.keys("*")).containsExactly(KEY_OF_EACH_GROUP.get(groupIndex.get()));
+  }
+
+  /** Returns Lettuce's commands for the killed leader of the group with the selected index. */
+  private RedisCommands<String, String> killLeaderOfConnection(
+      ToIntFunction<StatefulRedisClusterConnection<String, String>> groupSelector)
+      throws Exception {
     LocalCluster cluster = startStableCluster();
     var client = clusters.closeLater(CounterClient.createLettuceClient(getAddresses(cluster)));
     var connection = client.connect();
     KEY_OF_EACH_GROUP.forEach(connection.sync()::incr);
-    var leader = cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getLast()));
+    var leader =
+        cluster.getProcess(
+            cluster.waitForLeader(LAYOUT.getGroups().get(groupSelector.applyAsInt(connection))));
     var leaderConnection =
         connection.getConnection(leader.getAddress().host(), leader.getAddress().port());
     leaderConnection.setTimeout(Duration.ofSeconds(20));
 
     leader.kill();
 
-    assertThat(leaderConnection.sync().keysLegacy("*"))
-        .containsExactly(KEY_OF_EACH_GROUP.getLast());
+    return leaderConnection.sync();
   }
 
   @Test

@@ -75,6 +75,25 @@ class CorruptRecoverySourceTest {
     assertThat(cluster.execute("GET later")).isEqualTo("write");
   }
 
+  @Test
+  void recoversFromTheWholeLogBesideACorruptStore() throws Exception {
+    loseThreeVolumes();
+    damageFiles(
+        cluster.getVolume("t-0-0").resolve("data-1/store"),
+        "*.blob",
+        RocksStateStore.MIN_BLOB_BYTES);
+    cluster.startAll();
+    cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+
+    assertThat(forceRecovery(Set.of())).contains("from the log of t-0-0");
+
+    cluster.awaitGroup(GroupStatus::healthy);
+    cluster.getRun("t-0-0").stop(); // The other members must have intact copies.
+    assertThat(cluster.execute("GET order")).isEqualTo(BLOB_VALUE);
+    assertThat(cluster.execute("GET later")).isEqualTo("write");
+  }
+
+  /** Leaves all members stopped, t-0-0 with every write, and t-0-1 without the last. */
   private void loseThreeVolumes() throws Exception {
     cluster =
         new InProcessCluster(
