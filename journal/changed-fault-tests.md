@@ -52,6 +52,20 @@ These stop during their setup on e0523b76. That second reader ran an adapted cop
 | A [write to a slot that stays](bugs/wrong-moved-for-staying-slot.md) | The same close, after the right replies. The copy reconnects, and failed on ad7e6fde. | `SlotMoveTest`, `PipelineRefusalTest` | Stricter: the write must be executed |
 | A [downgrade after a crash](bugs/downgrade-after-leader-crash.md) | It waits for a flush that the fix prevents. The copy tolerates the timeout. | `EarlierBuildTest` | See above |
 
+These tests were then made stricter. The rows are their author's.
+
+| Test | What changed | Still looser |
+| --- | --- | --- |
+| `ResourceLimitsTest` | The default stall timeout replaces 20 s. A new case requires the refusal within 2 s of the server's timers, and failed with a threefold delay. | The first test had a stall timeout of a minute. |
+| `VolumeScrubberTest`, `DamagedStoreTest` | A pass must follow another within 3 s, and one pass must find an inverted byte. | `VerifyFilesTest` keeps its timeout: the scrubber pauses in proportion to its reads, and took 1.2 to 3.7 s on a saturated machine. |
+| `PipelineRefusalTest`, `StockClientsTest` | The expected failures for a connection that stays open and for Lettuce's `KEYS` are back. | |
+| `CorruptRecoverySourceTest` | A corrupt store beside a whole log is back, and must lose no write. | |
+| `AbandonedForceRecoverTest` | As in the reproductions, the intact volumes serve within 40 s with the default `witness_delay`, and run for 10 s beside the abandoned one. | |
+| `DeposedLeaderFeedTest`, `EarlierBuildTest` | As in the reproductions: 8 rounds, and 10 s for a flush of random values, which are then compared | |
+| `MoveTargetRoutingTest` | It replaces a reproduction with real processes, and failed on ad7e6fde. | It accepts the close that prevents holes. |
+| `ConnectionHistory` | The second interval of 1 s needs a server that has paused. No close in 45,658 seeds needed it. | The closes that prevent holes |
+| `Operator` | Nothing. In those seeds it emptied 53 volumes of related histories, all beyond the fault bound. | It may do so within the bound, where an abandoned history rightly stops a recovery. |
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |

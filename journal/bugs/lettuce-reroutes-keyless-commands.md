@@ -19,4 +19,4 @@ So is one on a Lettuce connection to a single node, if the application has sent 
 The fix also needs the library's name, which Lettuce sends unless it is turned off.
 
 **Tests.** `ClientRoutingTest.lettuceOmitsNoGroupAfterALeaderIsKilled` and `LibraryRoutingTest.refusesCommandsWithoutAKeyOnTheDefaultConnectionOfLettuce`. In the reproduction, all 8 calls threw.
-`StockClientsTest.lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup` is expected to fail.
+`StockClientsTest.lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup` and `lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup` are expected to fail.
