@@ -63,6 +63,7 @@ These tests were then made stricter. The rows are their author's.
 | `AbandonedForceRecoverTest` | As in the reproductions, the intact volumes serve within 40 s with the default `witness_delay`, and run for 10 s beside the abandoned one. | |
 | `DeposedLeaderFeedTest`, `EarlierBuildTest` | As in the reproductions: 8 rounds, and 10 s for a flush of random values, which are then compared | |
 | `MoveTargetRoutingTest` | It replaces a reproduction with real processes, and failed on ad7e6fde. | It accepts the close that prevents holes. |
+| `AnnouncedGroupsTest` | It covers the step in which `SlotActions` passes an announcement on. | |
 | `ConnectionHistory` | The second interval of 1 s needs a server that has paused. No close in 45,658 seeds needed it. | The closes that prevent holes |
 | `Operator` | Nothing. In those seeds it emptied 53 volumes of related histories, all beyond the fault bound. | It may do so within the bound, where an abandoned history rightly stops a recovery. |
 
