@@ -7,6 +7,10 @@
 **Cause.** Sixty groups need more cores than the machine has. Below that, a new leader is slow until the JIT has compiled it. The Java client allows 3 s for that, and then takes a growing backlog for an overload.
 A model shows those refusals. Their share of the real failures was not measured.
 
+**Without a restart.** `LinkFaultsTest.oneCutLinkCausesNoElection` twice failed requests on a busy machine. With its three clusters on two shared cores, 2 of 9 cases failed 16 and 36 requests, which the client
+refused as an overload. That was about 2 s into the load, after the backlog had grown for over a second while replies took over 850 ms. The cut is not needed: without any fault, 2 of 6 groups got the same refusals,
+two at a time on one shared core. A rolling restart on two cores beside 14 busy loops also had timeouts and the leader's overload errors. The acceptance tests that allow no failed request now print the errors.
+
 **Attempt.** With 10 s instead of 3 s, the model refuses no call during a warm-up of 8 s. But a real overload then goes unnoticed for 10 s after each leader change, which is the default timeout of a call, and
 `admitsCallsWhileANewLeaderWarmsUp` fails. The client cannot tell whether a slow leader will become faster. The change was removed.
 

@@ -75,7 +75,7 @@ class LinkFaultsTest {
     load.waitForWrites();
 
     assertThat(cluster.waitUntil(GROUP, GroupStatus::available).term()).isEqualTo(term);
-    assertThat(load.verify().failedRequestCount()).isZero();
+    load.verifyNoFailedRequest();
   }
 
   @Test

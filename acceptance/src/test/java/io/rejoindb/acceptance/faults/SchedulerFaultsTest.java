@@ -96,7 +96,7 @@ class SchedulerFaultsTest {
     assertThat(report.problems()).isEmpty();
     assertThat(report.countTreatments()).isEqualTo(Map.of(Treatment.ADMITTED, 6L));
     assertThat(originals).noneMatch(ServerProcess::isAlive);
-    assertThat(load.verify().failedRequestCount()).isZero();
+    load.verifyNoFailedRequest();
   }
 
   private static void assertTreatment(LocalCluster cluster, FaultKind kind, MemberName member)

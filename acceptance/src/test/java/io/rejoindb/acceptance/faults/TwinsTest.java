@@ -112,7 +112,7 @@ class TwinsTest {
       assertThat(Duration.between(times.get(index - 1), times.get(index)))
           .isGreaterThan(ELECTION_TIMEOUT.multipliedBy(3L << (index - 1)));
     }
-    assertThat(load.verify().failedRequestCount()).isZero();
+    load.verifyNoFailedRequest();
   }
 
   private ServerProcess startTwin(MemberName name, Path volume, Address address) throws Exception {

@@ -84,7 +84,7 @@ class RollingUpgradeTest {
     beforeUpgrade.assertIntact();
     afterUpgrade.assertIntact();
     largeRecords.assertIntact();
-    assertThat(load.verify().failedRequestCount()).isZero();
+    load.verifyNoFailedRequest();
   }
 
   private void assertRefusesUnchangedVolume(Path earlierLauncher) throws Exception {
