@@ -14,6 +14,7 @@ That recovery treats the member as silent: it names it, and goes on when its dis
 - It also stays while commits advance. A voter whose applier is stalled still acknowledges entries.
 - Stepping down only if the recovery could finish at once was rejected. With an untrusted witness it never can, and `status` would not have named the member.
 - The first version reached term 23 in 15 s, because the stalled voter granted pre-votes but never saved a vote. It now refuses them.
+- This covered only restarts after the stall was detected. An earlier restart needed [another fix](admission-depends-on-hung-disk.md).
 
 **Cost.** While the recovery waits for the stalled member, reads stop too, as they do if it is paused. In the original case with a trusted witness, writes resumed 4.9 s after the restarts.
 

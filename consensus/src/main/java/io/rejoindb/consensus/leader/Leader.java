@@ -159,9 +159,9 @@ public final class Leader {
       handover.start(null, handoverReason);
     }
     if (!handover.isActive() && isMembershipSettled()) {
-      planner.proposeChange();
+      boolean isChangeDue = planner.proposeChange();
       // Only after the other changes: if every voter's seat is claimed, no leader would make any.
-      if (isMembershipSettled()
+      if (!isChangeDue
           && planner.isOwnSeatClaimed()
           && handover.isRetryDue()
           && Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0) {

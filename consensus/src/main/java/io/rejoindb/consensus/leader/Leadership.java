@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns the {@link Leader} while there is one, and the sessions in which it serves clients. */
 public final class Leadership {
-  private static final byte[] EMPTY_PAYLOAD = {};
 
   private final ReplicaState state;
   private final Timers timers;
@@ -112,7 +111,7 @@ public final class Leadership {
   }
 
   public void startAfterElection() {
-    start(new DataEntry(log.getNextPosition(), EMPTY_PAYLOAD), "won the election");
+    start(DataEntry.createEmpty(log.getNextPosition()), "won the election");
   }
 
   public void startAfterRecovery(Membership membership) {

@@ -79,10 +79,11 @@ final class Admission {
       return;
     }
     if (seat.generation() != null && !admitted.isHeldBy(seat.generation().id())) {
-      replacedGenerations.add(seat.generation().id());
+      GenerationId replacedId = seat.generation().id();
+      change.addAppendCallback(() -> replacedGenerations.add(replacedId));
     }
     if (followers.isResponsive(seat)) {
-      recordDisplacement(seat);
+      change.addAppendCallback(() -> recordDisplacement(seat));
       change.addEvent(
           ReplicaEvent.Kind.DISPLACED,
           seat.name(),

@@ -20,6 +20,7 @@ import java.util.Set;
 final class MembershipChange {
   private final ProgressTable followers;
   private final List<ReplicaEvent> events = new ArrayList<>();
+  private final List<Runnable> appendCallbacks = new ArrayList<>();
   private final Set<MemberName> movedMembers = new HashSet<>();
   private Membership membership;
 
@@ -64,6 +65,15 @@ final class MembershipChange {
         next);
     membership = membership.replaceSeat(seat.name(), next);
     addEvent(kind, seat.name(), detail + "; was " + seat + ", becomes " + next);
+  }
+
+  /** Defers a step's side effect, since a change may be planned many times before its append. */
+  void addAppendCallback(Runnable callback) {
+    appendCallbacks.add(callback);
+  }
+
+  void runAppendCallbacks() {
+    appendCallbacks.forEach(Runnable::run);
   }
 
   void addEvent(ReplicaEvent.Kind kind, MemberName name, String detail) {

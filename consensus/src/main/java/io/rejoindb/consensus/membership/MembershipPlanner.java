@@ -38,6 +38,7 @@ public final class MembershipPlanner {
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final Admission admission;
+  private final SyncProbe syncProbe;
   private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
   private final Map<MemberName, MemberName> replacements = new HashMap<>();
   private final Map<MemberName, Long> replacementRequestTimes = new HashMap<>();
@@ -65,13 +66,18 @@ public final class MembershipPlanner {
     this.log = log;
     this.followers = followers;
     this.admission = new Admission(timers, peers, followers);
+    this.syncProbe = new SyncProbe(timers, log, followers);
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
   }
 
-  /** Appends the next membership if one is due. The previous one must be settled. */
-  public void proposeChange() {
+  /**
+   * Returns whether a membership is due, and appends it unless it awaits a {@link SyncProbe}. The
+   * previous one must be settled.
+   */
+  public boolean proposeChange() {
     removeExpiredReplacements();
+    syncProbe.tick();
     List<Seat> seats = followers.getMembership().seats();
     MembershipChange change = new MembershipChange(followers);
     for (Seat seat : seats) {
@@ -92,10 +98,15 @@ public final class MembershipPlanner {
         planRemoval(change, seat);
       }
     }
-    if (change.isProposable()) {
+    if (!change.isProposable()) {
+      return false;
+    }
+    if (syncProbe.confirmQuorum(change.getMembership())) {
       log.append(List.of(new MembershipEntry(log.getNextPosition(), change.getMembership())));
+      change.runAppendCallbacks();
       change.getEvents().forEach(events::emitEvent);
     }
+    return true;
   }
 
   /** Returns whether the leader's own seat is due to change hands, which another leader must do. */
@@ -151,7 +162,7 @@ public final class MembershipPlanner {
               0,
               ReplicaEvent.Kind.MEMBER_REPLACED,
               "an administrator replaced it")) {
-        replacements.remove(seat.name());
+        change.addAppendCallback(() -> replacements.remove(seat.name()));
       }
     } else if (replacement != null) {
       demoteSeat(change, seat, 0, "an administrator is replacing it");

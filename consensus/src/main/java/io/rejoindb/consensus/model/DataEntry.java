@@ -4,10 +4,14 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry for the state machine. A new leader's first entry has an empty payload, which changes
+ * An entry for the state machine. A leader's own entries have an empty payload, which changes
  * nothing. The payload is shared between threads and must not be modified.
  */
 public record DataEntry(LogPosition position, byte[] payload) implements LogEntry {
+  public static DataEntry createEmpty(LogPosition position) {
+    return new DataEntry(position, new byte[0]);
+  }
+
   @Override
   public int estimateByteCount() {
     return 32 + payload.length;

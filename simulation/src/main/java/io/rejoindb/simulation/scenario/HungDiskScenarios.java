@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.scenario;
 
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
@@ -32,6 +33,44 @@ final class HungDiskScenarios {
     restartBesideHungDisk(script, "C", "W");
     script.requireWrite();
     script.setDisksHung("W", false);
+  }
+
+  /** In a group of three, C restarts before any write has shown that the witness's disk hangs. */
+  static void restartOneBeforeWitnessStalls(Script script) {
+    hangIdleDisk(script, "W");
+    script.cutPower("C");
+    script.restart("C");
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    script.requireWrite();
+    script.setDisksHung("W", false);
+  }
+
+  /** The same in a group of five whose member D is absent. */
+  static void restartFourthVoterBeforeWitnessStalls(Script script) {
+    script.cutPower("D");
+    script.requireRole("D", Role.ABSENT);
+    restartOneBeforeWitnessStalls(script);
+  }
+
+  /** As {@link #restartOneBeforeWitnessStalls}, but C returns after its demotion became due. */
+  static void exceedAbsenceTimeoutBeforeWitnessStalls(Script script) {
+    hangIdleDisk(script, "W");
+    script.cutPower("C");
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    script.restart("C");
+    script.requireWrite();
+    script.setDisksHung("W", false);
+  }
+
+  /** The admission of an absent witness would raise the quorum to include C, whose disk hangs. */
+  static void returnWitnessBeforeVoterStalls(Script script) {
+    script.cutPower("W");
+    script.requireRole("W", Role.ABSENT);
+    hangIdleDisk(script, "C");
+    script.restart("W");
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    script.requireWrite();
+    script.setDisksHung("C", false);
   }
 
   /** The leader's disk hangs with an entry that only it has, and all its followers restart. */
@@ -80,6 +119,11 @@ final class HungDiskScenarios {
     script.cutPower(restarted);
     script.restart(restarted);
     script.submitWrites();
+  }
+
+  private static void hangIdleDisk(Script script, String name) {
+    script.settle();
+    script.setDisksHung(name, true);
   }
 
   private static void hangLeaderWithLongestLog(Script script) {

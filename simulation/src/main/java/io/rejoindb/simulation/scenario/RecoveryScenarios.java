@@ -111,7 +111,7 @@ final class RecoveryScenarios {
     // A new leader has heard from neither, so both time out at once.
     script.transferLeadership("A");
     var backup = script.copyVolumes("C");
-    script.dropEntriesTo("BC");
+    script.dropMembershipsTo("BC");
     script.requireEvent(ReplicaEvent.Kind.DEMOTED);
     script.settle();
     script.cutPower("AB");

@@ -96,6 +96,14 @@ public enum Scenario {
   DECLARE_HUNG_VOTER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungVoterLost),
   RESTART_ONE_BESIDE_HUNG_WITNESS(
       3, 1, Witness.UNTRUSTED, HungDiskScenarios::restartOneBesideHungWitness),
+  RESTART_ONE_BEFORE_WITNESS_STALLS(
+      3, 1, Witness.UNTRUSTED, HungDiskScenarios::restartOneBeforeWitnessStalls),
+  RESTART_FOURTH_VOTER_BEFORE_WITNESS_STALLS(
+      5, 1, Witness.UNTRUSTED, HungDiskScenarios::restartFourthVoterBeforeWitnessStalls),
+  EXCEED_ABSENCE_TIMEOUT_BEFORE_WITNESS_STALLS(
+      3, 1, Witness.UNTRUSTED, HungDiskScenarios::exceedAbsenceTimeoutBeforeWitnessStalls),
+  RETURN_WITNESS_BEFORE_VOTER_STALLS(
+      3, 1, Witness.UNTRUSTED, HungDiskScenarios::returnWitnessBeforeVoterStalls),
   RESTART_FOLLOWERS_OF_HUNG_LEADER(5, 1, HungDiskScenarios::restartFollowersOfHungLeader),
   DECLARE_HUNG_LEADER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungLeaderLost),
   RESTART_TWO_DURING_SNAPSHOT(5, 1, Witness.UNTRUSTED, HungDiskScenarios::restartTwoDuringSnapshot),

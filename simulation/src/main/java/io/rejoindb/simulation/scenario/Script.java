@@ -4,8 +4,10 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.port.ServingSession;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,10 +176,19 @@ public final class Script {
 
   /** Lets heartbeats reach the members {@code names}, but no entries. */
   void dropEntriesTo(String names) {
+    dropAppendsTo(names, _ -> true);
+  }
+
+  /** Lets entries reach the members {@code names} only up to the next membership. */
+  void dropMembershipsTo(String names) {
+    dropAppendsTo(names, MembershipEntry.class::isInstance);
+  }
+
+  private void dropAppendsTo(String names, Predicate<LogEntry> isDropped) {
     dropMessages((_, recipient, message) ->
         names.contains(recipient.name().value())
             && message instanceof Message.Append append
-            && !append.entries().isEmpty());
+            && append.entries().stream().anyMatch(isDropped));
   }
 
   /** Leaves {@code names} so far behind that they need a snapshot, whose offers never arrive. */

@@ -186,7 +186,9 @@ final class WitnessScenarios {
     Peer original = requireNonNull(side.getFirst().getCore()).getIdentity().self();
     script.dropMessages((_, recipient, message) ->
         switch (message) {
-          case Message.Append append -> recipient.equals(original) && !append.entries().isEmpty();
+          case Message.Append append ->
+              recipient.equals(original)
+                  && append.entries().stream().anyMatch(MembershipEntry.class::isInstance);
           case Message.WitnessUpdate update -> update.membership() != null;
           default -> false;
         });
