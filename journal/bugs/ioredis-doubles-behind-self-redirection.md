@@ -11,4 +11,6 @@ and over TLS, Node.js can then drop the replies that follow. The library resent 
 
 **Cost.** The requests in flight for other slots take a second round trip.
 
-**Test.** `PipelineRefusalTest.executesNoWriteBehindASelfRedirection`. The reproduction had no doubled increment in 4 runs of 12 moves.
+**Replaced.** The library now [keeps its connection](ioredis-reorders-when-connection-ends.md), and loses no reply.
+
+**Test.** `PipelineRefusalTest.ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns`. The reproduction had no doubled increment in 4 runs of 12 moves.

@@ -239,14 +239,7 @@ public final class Request {
 
   /** Keeps this process from executing the later writes of the request's pipeline. */
   void markRedirected(IntFunction<Reply> replyForSlot) {
-    if (isWrite) {
-      markAllSlotsRedirected(replyForSlot);
-    }
-  }
-
-  /** Like {@link #markRedirected}, even if the request is a read. */
-  void markAllSlotsRedirected(IntFunction<Reply> replyForSlot) {
-    if (sequence != null) {
+    if (isWrite && sequence != null) {
       sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
     }
   }
@@ -398,6 +391,16 @@ public final class Request {
   /** Returns whether the connection has closed during the flight. Any thread may call it. */
   boolean isAbandoned() {
     return abandonedReservation != null;
+  }
+
+  /** Returns whether this is an {@code EXEC} behind a {@code WATCH}, executed or not. */
+  public boolean isWatchedTransaction() {
+    return body.watchSet() != null;
+  }
+
+  /** Returns the slot within which the request keeps its order, or {@link #NO_SLOT} for all. */
+  public int getOrderingSlot() {
+    return isWrite ? keySlot : getReadSlot();
   }
 
   int getKeySlot() {

@@ -66,10 +66,15 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     }
 
     /**
-     * Returns the reply by slot with which the client resends {@code exchange} on a new connection,
-     * or null. It is called for a request that would pass an unread refusal.
+     * Returns the reply with which the client resends {@code exchange} on this connection, or null.
+     * It is called for a request that would pass an unread refusal.
      */
-    default @Nullable IntFunction<Reply> findSelfRedirection(E exchange) {
+    default @Nullable Reply startSelfRedirection(E exchange) {
+      return null;
+    }
+
+    /** Returns the reply for a request that would pass one that is yet to be resent, or null. */
+    default @Nullable Reply continueSelfRedirection(E exchange) {
       return null;
     }
 
@@ -135,7 +140,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   /** Adds {@code exchange}, whose request is the latest of the connection's sequence. */
   public void addExchange(E exchange) {
-    if (exchange.getRequest().refuseIfBehindRefusal()) {
+    if (exchange.getRequest().refuseIfBehindRefusal() || tryContinueSelfRedirection(exchange)) {
       return;
     }
     if (held.isEmpty() && canSubmit() && isExecutable(exchange)) {
@@ -387,15 +392,22 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private boolean tryRedirectToSelf(E exchange) {
-    IntFunction<Reply> redirection = connection.findSelfRedirection(exchange);
+    Reply redirection = connection.startSelfRedirection(exchange);
     if (redirection == null) {
       return false;
     }
-    Request request = exchange.getRequest();
-    // The client abandons the connection at this reply, and resends what has no reply by then.
-    request.markAllSlotsRedirected(redirection);
-    exchange.setReply(redirection.apply(request.getKeySlot()));
+    exchange.setReply(redirection);
+    // A request that stayed held would be executed before the resent one.
+    held.removeIf(later -> !later.equals(exchange) && tryContinueSelfRedirection(later));
     return true;
+  }
+
+  private boolean tryContinueSelfRedirection(E exchange) {
+    Reply reply = connection.continueSelfRedirection(exchange);
+    if (reply != null) {
+      exchange.setReply(reply);
+    }
+    return reply != null;
   }
 
   private boolean refuseReadIfBehindRedirection(E exchange) {

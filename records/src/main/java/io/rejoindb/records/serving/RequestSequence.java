@@ -165,6 +165,13 @@ public final class RequestSequence {
     }
   }
 
+  /** Forgets what {@link #findUnreadRefusal} finds for {@code slot}. The caller enforces it. */
+  public void clearUnreadRefusal(int slot) {
+    hasEndedRefusal = false;
+    redirections.removeSlot(slot);
+    allRedirections.removeSlot(slot);
+  }
+
   /** Returns whether {@link #findUnreadRefusal} has an error for every slot. */
   public boolean refusesAllWrites() {
     return findUnreadRefusal(Request.NO_SLOT) != null;
@@ -173,6 +180,11 @@ public final class RequestSequence {
   /** Returns whether {@link #findUnreadRedirection} has an error for every slot. */
   public boolean redirectsAllReads() {
     return !hasIndependentWrites && allRedirections.coversAllSlots();
+  }
+
+  /** Returns the latest redirection as a reply for {@code slot}, or null if there was none. */
+  public @Nullable Reply findLastRedirection(int slot) {
+    return allRedirections.findReply(slot);
   }
 
   IntFunction<Reply> getLastRedirection() {
@@ -197,7 +209,7 @@ public final class RequestSequence {
   }
 
   /** Returns the error for the write with {@code number}, or null if it is behind no refusal. */
-  @Nullable Reply findRefusal(long number) {
+  public @Nullable Reply findRefusal(long number) {
     // Read in the reverse order of the writes in endRefusal.
     return number > firstRefusedNumber || number <= lastCoveredNumber ? laterWriteError : null;
   }

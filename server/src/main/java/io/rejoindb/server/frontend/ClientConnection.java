@@ -15,7 +15,6 @@ import io.rejoindb.server.transport.NettyTaskLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +38,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final ReplyWriter writer;
   private final FlowControl flowControl;
   private final PipelineRefusal pipelineRefusal;
-  private final SelfRedirects selfRedirects;
   private final StallMonitor stallMonitor;
   private final BulkDetector bulkDetector;
   private final LoopSelector loopSelector;
@@ -82,7 +80,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
             this::onMemoryAvailable);
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
-    selfRedirects = new SelfRedirects(client);
     writer =
         new ReplyWriter(
             channel,
@@ -200,8 +197,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public @Nullable IntFunction<Reply> findSelfRedirection(Exchange exchange) {
-    return selfRedirects.findRedirection(exchange);
+  public @Nullable Reply startSelfRedirection(Exchange exchange) {
+    return client.selfRedirects.startRedirection(exchange);
+  }
+
+  @Override
+  public @Nullable Reply continueSelfRedirection(Exchange exchange) {
+    return client.selfRedirects.continueRedirection(exchange);
   }
 
   @Override
@@ -448,6 +450,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void startExchange(Exchange exchange) {
     writer.addExchange(exchange);
+    client.selfRedirects.recordExchange(exchange);
     hasWritten |= exchange.mayBeWrite();
     if (exchange.hasRequest()) {
       if (context.mirror().offerRequest(exchange.getRequest(), lastProgressNanos)) {

@@ -22,6 +22,7 @@ final class ClientState {
   final ReadRedirects readRedirects;
   final DeliveryDelay deliveryDelay;
   final DefaultConnectionDetector defaultConnection = new DefaultConnectionDetector(this);
+  final SelfRedirects selfRedirects = new SelfRedirects(this);
 
   RespVersion version = RespVersion.RESP2;
 

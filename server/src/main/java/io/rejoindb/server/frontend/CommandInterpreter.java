@@ -250,7 +250,9 @@ final class CommandInterpreter {
     if (sessionError != null) {
       return sessionError;
     }
-    if (slot == Request.NO_SLOT || topology.acceptsSlot(slot)) {
+    if (slot == Request.NO_SLOT
+        || topology.acceptsSlot(slot)
+        || client.selfRedirects.hasPendingResend(slot)) {
       return null;
     }
     // Only the router knows whether an earlier write to a slot that has just left was refused.

@@ -23,7 +23,7 @@ final class ConnectionCommands {
         // Followers redirect reads in either mode, so that every read is linearizable.
         LocalCommand.create("readonly", 1, (client, _) -> setReadOnly(client, true)),
         LocalCommand.create("readwrite", 1, (client, _) -> setReadOnly(client, false)),
-        LocalCommand.createNoOp("asking", 1),
+        LocalCommand.create("asking", 1, (client, _) -> client.selfRedirects.executeAsking()),
         LocalCommand.create(
             "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> client.transaction.begin()),
         new LocalCommand(

@@ -41,6 +41,8 @@ final class Exchange implements RequestRouter.Exchange {
   private long localReplyBytes;
   private boolean isRefusal;
   private boolean isInTransaction;
+  private boolean isRedirectedToSelf;
+  private boolean isResent;
   private boolean isOrdered = true;
   private long sequenceNumber;
   private int commandIndex = CommandStatistics.UNKNOWN_INDEX;
@@ -196,6 +198,24 @@ final class Exchange implements RequestRouter.Exchange {
 
   boolean isInTransaction() {
     return isInTransaction;
+  }
+
+  void markRedirectedToSelf() {
+    isRedirectedToSelf = true;
+  }
+
+  /** Returns whether the reply is an {@code ASK} of {@link SelfRedirects}. */
+  boolean isRedirectedToSelf() {
+    return isRedirectedToSelf;
+  }
+
+  void markResent() {
+    isResent = true;
+  }
+
+  /** Returns whether the command answers an {@code ASK} of {@link SelfRedirects}. */
+  boolean isResent() {
+    return isResent;
   }
 
   int getCommandIndex() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No pause proves that the client has read the error. So a later write that would pass it is not
  * executed either, and ends the connection; see {@link #findWriteRefusal}. The exception is a
  * library whose next call can be recognized; see {@link CallEndDetector}. The same holds for a read
- * that would pass a redirected write.
+ * that would pass a redirected write. ioredis gives that proof; see {@link SelfRedirects}.
  */
 final class PipelineRefusal {
   /**

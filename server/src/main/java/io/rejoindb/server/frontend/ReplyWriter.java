@@ -108,6 +108,7 @@ final class ReplyWriter {
         if (isReplyWithheld.test(head)) {
           return;
         }
+        reply = client.selfRedirects.finishReply(head, reply);
         nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
         recordReply(head, reply, nowNanos, metrics);
         metrics.getRecorder().recordExchange(client, head, reply, nowNanos);

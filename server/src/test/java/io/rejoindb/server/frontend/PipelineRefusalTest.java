@@ -292,39 +292,100 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  void ioredisIsRedirectedToANewConnectionUntilItIgnoresThat() throws Exception {
+  void ioredisIsRedirectedToTheSameReplicaUntilItIgnoresThat() throws Exception {
     refuseWritesAndBecomeLeader(IOREDIS_HANDSHAKE, "INCR b");
 
     assertThat(client.callAll("SET b 1", "GET b"))
-        .containsOnly("-MOVED 3300 " + server.topology.getSelf().address());
+        .containsOnly("-ASK 3300 " + server.topology.getSelf().address());
     Thread.sleep(2_300);
 
     client.send("SET b 2");
-    assertThat(receiveUnlessClosed()).matches("closed|-MOVED.*");
-    assertThat(server.connect().call("GET b")).isEqualTo("nil");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"INCR a", "GET a"})
-  void executesNoWriteBehindASelfRedirection(String firstCommand) throws Exception {
-    redirectIoredisWriteToOtherGroup();
-    Thread.sleep(300);
-    acquireAllSlots();
-
-    var replies = client.callAll(firstCommand, "INCR b", "GET b", "MULTI", "INCR c", "EXEC");
-
-    assertThat(listCodes(replies))
-        .containsExactly("-MOVED", "-MOVED", "-MOVED", "OK", "QUEUED", "-MOVED");
-    assertThat(server.connect().call("DBSIZE")).isEqualTo("0");
+    assertThat(reconnectAfterClose().call("GET b")).isEqualTo("nil");
   }
 
   @Test
-  void ioredisIsRedirectedToANewConnectionBehindARedirectionToAnotherGroup() throws IOException {
-    redirectIoredisWriteToOtherGroup();
-    acquireAllSlots();
+  void refusalStopsAllSlotsOfIoredisUntilItsFirstResend() throws IOException {
+    refuseWritesAndBecomeLeader(IOREDIS_HANDSHAKE, "INCR b");
 
-    assertThat(client.callAll("SET a 2", "GET a"))
-        .containsOnly("-MOVED 15495 " + server.topology.getSelf().address());
+    assertThat(listCodes(client.callAll("ASKING", "INCR b", "INCR c")))
+        .containsExactly("OK", "-ASK", "-ASK");
+    assertThat(client.callAll("ASKING", "INCR b", "INCR b", "ASKING", "INCR c", "INCR c"))
+        .containsExactly("OK", "1", "2", "OK", "1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET a 0", "GET a"})
+  void ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns(String firstCommand)
+      throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+
+    assertThat(listCodes(client.callAll(firstCommand, "INCR a", "INCR b")))
+        .containsExactly("-ASK", "-ASK", "1");
+    assertThat(client.callAll("ASKING", firstCommand, "ASKING", "INCR a", "INCR a"))
+        .endsWith("1", "2");
+  }
+
+  @Test
+  void ioredisKeepsItsConnectionForATransactionOnAReturnedSlot() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+
+    assertThat(listCodes(client.callAll("MULTI", "INCR a", "EXEC"))).endsWith("-ASK");
+    assertThat(client.callAll("ASKING", "MULTI", "INCR a", "EXEC", "INCR a")).endsWith("2");
+  }
+
+  @Test
+  void noCommandOfIoredisPassesAPendingResend() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    client.callAll("SET a 1", "SET a 2");
+
+    // The GET stands for one that a follower has redirected.
+    assertThat(listCodes(client.callAll("ASKING", "SET a 1", "ASKING", "GET a", "SET a 3")))
+        .containsExactly("OK", "OK", "OK", "-ASK", "-ASK");
+    assertThat(listCodes(client.callAll("DBSIZE", "INCR b"))).containsOnly("-ASK");
+    assertThat(server.connect().callAll("GET a", "GET b")).containsExactly("1", "nil");
+  }
+
+  @Test
+  void heldWriteOfIoredisDoesNotPassAPendingResend() throws Exception {
+    redirectIoredisWriteAndAcquireSlot();
+    server.replica.stopServing(ProposalCallback::onOutcomeUnknown);
+    client.sendRaw("PING\r\nSET a 1\r\nINCR b\r\nSET a 2\r\n");
+    assertThat(client.receive()).isEqualTo("PONG");
+
+    server.replica.startServing();
+
+    assertThat(listCodes(client.receive(3))).containsExactly("-ASK", "1", "-ASK");
+  }
+
+  @Test
+  void watchedTransactionOfIoredisAbortsBehindAPendingResend() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+
+    assertThat(listCodes(client.callAll("WATCH a", "MULTI", "INCR a", "EXEC")))
+        .containsExactly("-ASK", "OK", "QUEUED", "nil");
+  }
+
+  @Test
+  void resendOfIoredisDoesNotPassALaterRefusal() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    client.callAll("SET a 1", "SET a 2");
+    assertThat(listCodes(client.callAll(OVERSIZED_SET, "GET a")))
+        .containsExactly("-ERR", "-NOTAPPLIED");
+
+    String[] resends = {"ASKING", "SET a 1", "ASKING", "SET a 2"};
+
+    assertThat(listCodes(client.callAll(resends))).containsExactly("OK", "-ASK", "OK", "-ASK");
+    assertThat(client.callAll(resends)).containsOnly("OK");
+    assertThat(client.call("GET a")).isEqualTo("2");
+  }
+
+  @Test
+  void ioredisGetsNoAskFromAClosingConnection() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+
+    client.sendRaw("SET a 1\r\nQUIT\r\n");
+
+    assertThat(listCodes(client.receive(2))).containsExactly("-MOVED", "OK");
   }
 
   @Test
@@ -395,10 +456,11 @@ class PipelineRefusalTest extends FrontendTestBase {
     assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(80).toNanos());
   }
 
-  private void redirectIoredisWriteToOtherGroup() throws IOException {
+  private void redirectIoredisWriteAndAcquireSlot() throws IOException {
     startLeader();
     client.callAll(IOREDIS_HANDSHAKE.toArray(String[]::new));
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    acquireAllSlots();
   }
 
   private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {

@@ -1,0 +1,58 @@
+package io.rejoindb.server.frontend;
+
+import io.rejoindb.records.serving.Request;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts the requests of a connection that got {@code ASK} from {@link SelfRedirects}. */
+final class PendingResends {
+  /** A read that a follower has redirected also follows {@code ASKING}, and must match no write. */
+  private record Key(int slot, boolean isWrite) {
+    Key(Request request) {
+      this(request.getOrderingSlot(), request.isWrite());
+    }
+  }
+
+  private Map<Key, Integer> countByKey = new HashMap<>();
+  private int totalCount;
+
+  int getCount() {
+    return totalCount;
+  }
+
+  void addRequest(Request request) {
+    countByKey.merge(new Key(request), 1, Integer::sum);
+    totalCount++;
+  }
+
+  /** Removes one request with the slot and kind of {@code request}, or returns false. */
+  boolean tryRemove(Request request) {
+    Key key = new Key(request);
+    if (!countByKey.containsKey(key)) {
+      return false;
+    }
+    countByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+    if (--totalCount == 0) {
+      clear();
+    }
+    return true;
+  }
+
+  /** Also frees the hash table. */
+  void clear() {
+    countByKey = new HashMap<>();
+    totalCount = 0;
+  }
+
+  boolean containsSlot(int slot) {
+    return countByKey.containsKey(new Key(slot, true))
+        || countByKey.containsKey(new Key(slot, false));
+  }
+
+  /** Requests are ordered within a slot, and one without a key is ordered with all others. */
+  boolean blocksRequest(Request request) {
+    int slot = request.getOrderingSlot();
+    return totalCount > 0
+        && (slot == Request.NO_SLOT || containsSlot(slot) || containsSlot(Request.NO_SLOT));
+  }
+}
