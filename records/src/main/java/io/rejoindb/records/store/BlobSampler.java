@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -31,7 +34,13 @@ final class BlobSampler {
   /** Exceeds any value, also of the formats without chunks. */
   private static final int MAX_RECORD_BYTES = 32 << 20;
 
-  private record BlobRecord(RowKey key, int checksum) {}
+  /** Limits the records of one estimate. Only rows without chunks can reach it. */
+  private static final long MAX_SAMPLED_BYTES = 128 << 20;
+
+  /** The offsets are in the concatenation of all files, and {@code endOffset} is exclusive. */
+  private record BlobRecord(RowKey key, int checksum, long startOffset, long endOffset) {}
+
+  private record Sample(long endOffset, boolean isMatch) {}
 
   private final RocksDB database;
   private final SplittableRandom random;
@@ -64,18 +73,38 @@ final class BlobSampler {
     return estimateBytes(sampleCount, filter, true);
   }
 
-  /** Draws one byte from each of {@code sampleCount} equal parts of the files. */
+  /**
+   * Draws one byte from each of {@code sampleCount} equal parts of the files. Their order is
+   * random, since {@link #MAX_SAMPLED_BYTES} may end the sampling early.
+   */
   private long estimateBytes(int sampleCount, Predicate<RowKey> filter, boolean countsLive)
       throws RocksDBException {
     long partBytes = totalBytes / sampleCount;
-    long byteCount = 0;
-    for (int index = 0; index < sampleCount && partBytes > 0; index++) {
-      BlobRecord record = findRecord(index * partBytes + random.nextLong(partBytes));
-      if (record != null && filter.test(record.key) && isLive(record) == countsLive) {
-        byteCount += partBytes;
-      }
+    if (partBytes == 0) {
+      return 0;
     }
-    return byteCount;
+    List<Long> offsets = new ArrayList<>();
+    for (int index = 0; index < sampleCount; index++) {
+      offsets.add(index * partBytes + random.nextLong(partBytes));
+    }
+    Collections.shuffle(offsets, new SplittableRandom(offsets.getFirst()));
+    NavigableMap<Long, Sample> samplesByOffset = new TreeMap<>();
+    long sampledBytes = 0;
+    int drawnCount = 0;
+    int matchCount = 0;
+    do {
+      long offset = offsets.get(drawnCount++);
+      Map.Entry<Long, Sample> previous = samplesByOffset.floorEntry(offset);
+      if (previous != null && offset < previous.getValue().endOffset) {
+        matchCount += previous.getValue().isMatch ? 1 : 0;
+      } else if (findRecord(offset) instanceof BlobRecord record) {
+        boolean isMatch = filter.test(record.key) && isLive(record) == countsLive;
+        samplesByOffset.put(record.startOffset, new Sample(record.endOffset, isMatch));
+        sampledBytes += record.endOffset - record.startOffset;
+        matchCount += isMatch ? 1 : 0;
+      }
+    } while (drawnCount < sampleCount && sampledBytes < MAX_SAMPLED_BYTES);
+    return partBytes * sampleCount * matchCount / drawnCount;
   }
 
   private boolean isLive(BlobRecord record) throws RocksDBException {
@@ -112,7 +141,10 @@ final class BlobSampler {
             byte[] key = new byte[(int) keyLength];
             file.seek(start + index + RECORD_HEADER_BYTES);
             file.readFully(key);
-            return new BlobRecord(new RowKey(key), window.getInt(index + 28));
+            long startOffset = entry.getKey() + start + index;
+            long recordBytes = RECORD_HEADER_BYTES + keyLength + window.getLong(index + Long.BYTES);
+            return new BlobRecord(
+                new RowKey(key), window.getInt(index + 28), startOffset, startOffset + recordBytes);
           }
         }
       }

@@ -2,6 +2,7 @@ package io.rejoindb.records.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
@@ -14,6 +15,8 @@ import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.resp.HashSlots;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,23 @@ class BlobSlotSizesTest extends RocksStoreFixture {
         .isBetween(10_000_000L, 40_000_000L);
     assertThat(sizes.getSizeBytes(HashSlots.computeSlot(new byte[] {'a'})))
         .isBetween(1_000_000L, 4_000_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 24})
+  void estimateReadsEachLargeRowOnceAndAtMost128MiB(int rowCount) throws Exception {
+    byte[] value = new byte[8 << 20];
+    random.nextBytes(value);
+    for (int id = 0; id < rowCount; id++) {
+      database.put(createKey(id).bytes(), value);
+    }
+    flushMemtable();
+    List<RowKey> readKeys = new ArrayList<>();
+
+    long estimatedBytes = store.estimateBlobBytes(readKeys::add);
+
+    assertThat(readKeys.size()).isEqualTo(Math.min(rowCount, 16));
+    assertThat(estimatedBytes).isCloseTo((long) rowCount * value.length, withinPercentage(5));
   }
 
   private void putValues(String tag, int keyCount, int valueBytes) throws IOException {
