@@ -60,6 +60,7 @@ public final class Volume implements ImageProvider, Closeable {
   private final AtomicLong nextSaltSeed;
   private final AtomicLong exportCount = new AtomicLong();
   private final LogRetention retention;
+  private final LogFormatScanner formatScanner = new LogFormatScanner();
 
   /** Written to replace or close {@link #data}; read by background work that uses its store. */
   private final ReadWriteLock dataLock = new ReentrantReadWriteLock();
@@ -184,6 +185,14 @@ public final class Volume implements ImageProvider, Closeable {
   public void applyEntries(List<LogEntry> entries) throws IOException {
     root.raiseFormat(stores.readFormat(entries));
     data.store().apply(entries);
+  }
+
+  /** Calls {@link LogFormatScanner#scanFormat} for the unapplied entries, on any thread. */
+  public @Nullable GroupFormat scanUnappliedFormat() throws IOException {
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      return formatScanner.scanFormat(
+          data.log(), data.store().getAppliedState().position(), stores);
+    }
   }
 
   /** Release 0.1.0 takes a store that is ahead of its log for corrupt. Does not block. */

@@ -151,6 +151,12 @@ public final class ForcedRecovery {
       GroupView.Responder source = findBestLog(view);
       check.refuseLaterCorruptLog(source);
       GroupView.Responder recipient = findRecipient(view, source);
+      Optional<String> awaitedFormat =
+          RecoverySourceCheck.findAwaitedFormat(client, source.observation(), groups);
+      if (awaitedFormat.isPresent()) {
+        poller.waitFor(awaitedFormat.get());
+        continue;
+      }
       RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
       RequestResult result =
           client.send(

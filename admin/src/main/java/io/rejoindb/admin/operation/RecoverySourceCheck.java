@@ -7,6 +7,7 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
@@ -18,11 +19,30 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Makes sure that a forced recovery will not serve slots that have moved to another group. */
 final class RecoverySourceCheck {
   private RecoverySourceCheck() {}
+
+  /** Returns the wait for a replica whose log's format {@link #prepareSource} needs. */
+  static Optional<String> findAwaitedFormat(
+      AdminClient client, Observation source, List<GroupId> recoveredGroups) {
+    MoveFormat sourceFormat = fetchMoveFormat(client, source);
+    Optional<Observation> awaited =
+        switch (sourceFormat) {
+          case PRESENT -> Optional.empty();
+          case UNKNOWN -> Optional.of(source);
+          case ABSENT ->
+              client.observeGroups(recoveredGroups).stream()
+                  .filter(view -> view.findLeader().isEmpty())
+                  .flatMap(view -> listRunningReplicas(view).stream())
+                  .filter(replica -> fetchMoveFormat(client, replica) == MoveFormat.UNKNOWN)
+                  .findFirst();
+        };
+    return awaited.map(replica -> replica.name() + " to report the format of its log");
+  }
 
   /**
    * Tells the members of {@code view} which groups must confirm its slots, since their own files
@@ -34,7 +54,7 @@ final class RecoverySourceCheck {
    */
   static void prepareSource(
       AdminClient client, GroupView view, Observation source, Collection<GroupId> recoveredGroups) {
-    if (!hasMoveFormat(source)) {
+    if (fetchMoveFormat(client, source) != MoveFormat.PRESENT) {
       checkOtherGroups(client, view.group(), source, recoveredGroups);
     }
     List<Observation> replicas = listRunningReplicas(view);
@@ -77,7 +97,7 @@ final class RecoverySourceCheck {
     List<GroupId> silentGroups =
         otherGroups.stream()
             .filter(view -> view.findCurrentOwnership().isEmpty())
-            .filter(view -> !hasLostItsMoves(view, recoveredGroups))
+            .filter(view -> !hasLostItsMoves(client, view, recoveredGroups))
             .map(GroupView::group)
             .toList();
     if (!silentGroups.isEmpty()) {
@@ -97,7 +117,8 @@ final class RecoverySourceCheck {
   /**
    * Returns whether the administrator has given up every log of the group that could have a move.
    */
-  private static boolean hasLostItsMoves(GroupView view, Collection<GroupId> recoveredGroups) {
+  private static boolean hasLostItsMoves(
+      AdminClient client, GroupView view, Collection<GroupId> recoveredGroups) {
     List<Observation> replicas = listRunningReplicas(view);
     List<Observation> logHolders =
         replicas.stream()
@@ -107,7 +128,8 @@ final class RecoverySourceCheck {
         ? replicas.size() == view.layout().groupSize()
         : recoveredGroups.contains(view.group())
             && 2 * replicas.size() > view.layout().groupSize()
-            && logHolders.stream().noneMatch(RecoverySourceCheck::hasMoveFormat);
+            && logHolders.stream()
+                .allMatch(holder -> fetchMoveFormat(client, holder) == MoveFormat.ABSENT);
   }
 
   /** A complete import counts, because its release may be among the lost entries. */
@@ -116,12 +138,23 @@ final class RecoverySourceCheck {
         || ownership.listMoves(slots).stream().anyMatch(move -> move.step() == SlotMove.Step.READY);
   }
 
-  private static boolean hasMoveFormat(Observation replica) {
-    return replica
-        .findConfiguration()
-        .map(ProcessConfiguration::activeFormat)
-        .filter(format -> format.isAtLeast(GroupFormat.SLOT_TAGS))
-        .isPresent();
+  /** A rebuilt store applies nothing without a leader, so its format is only a lower bound. */
+  private static MoveFormat fetchMoveFormat(AdminClient client, Observation replica) {
+    if (allowsMoves(replica.findConfiguration().map(ProcessConfiguration::activeFormat))) {
+      return MoveFormat.PRESENT;
+    }
+    if (!allowsMoves(replica.findSupportedFormat())) {
+      return MoveFormat.ABSENT;
+    }
+    // An earlier build omits the field, and never rebuilds a store.
+    return client
+        .fetchSlotUsage(replica, false)
+        .map(report -> Objects.requireNonNullElse(report.moveFormat(), MoveFormat.ABSENT))
+        .orElse(MoveFormat.UNKNOWN);
+  }
+
+  private static boolean allowsMoves(Optional<GroupFormat> format) {
+    return format.orElse(GroupFormat.INITIAL).isAtLeast(GroupFormat.SLOT_TAGS);
   }
 
   private static List<Observation> listRunningReplicas(GroupView view) {

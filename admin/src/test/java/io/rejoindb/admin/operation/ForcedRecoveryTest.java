@@ -93,7 +93,7 @@ class ForcedRecoveryTest {
     if (hasAddress) {
       cluster.startUnlistedProcess(successor).running = false;
     }
-    cluster.slotUsage = new SlotUsageReport(1, List.of(), List.of(successor));
+    cluster.slotUsage = new SlotUsageReport(1, List.of(), List.of(successor), null);
 
     assertThat(cluster.client.getStatus().groups().getFirst().advice())
         .contains("orders-0-5")
@@ -123,7 +123,7 @@ class ForcedRecoveryTest {
     successor.obstacle =
         new RecoveryObstacle(
             RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, List.of(getMember(1).name), "");
-    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(successor.name));
+    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(successor.name), null);
 
     assertThat(cluster.client.getStatus().groups().getFirst().reason())
         .startsWith("It waits for orders-0-1");

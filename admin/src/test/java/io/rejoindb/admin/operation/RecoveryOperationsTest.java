@@ -1,12 +1,14 @@
 package io.rejoindb.admin.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.StatusFailure;
@@ -33,6 +35,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RecoveryOperationsTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -45,16 +49,8 @@ class RecoveryOperationsTest {
     cluster = FakeCluster.createHealthy(directory, 3);
     cluster.loseQuorum(GROUP, "orders-0-2");
     cluster.loseQuorum(new GroupId(1), "orders-1-4");
-    ProcessConfiguration configuration =
-        new ProcessConfiguration(
-            GroupFormat.LATEST,
-            cluster.config.getLayout().getDimensions(),
-            1,
-            GroupFormat.LATEST,
-            null);
-    for (GroupId group : List.of(GROUP, new GroupId(1))) {
-      cluster.getProcesses(group).forEach(process -> process.configuration = configuration);
-    }
+    setAppliedFormat(GROUP, GroupFormat.LATEST);
+    setAppliedFormat(new GroupId(1), GroupFormat.LATEST);
   }
 
   @Test
@@ -177,6 +173,44 @@ class RecoveryOperationsTest {
     assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
         .hasMessageContaining("group 1 needs a leader first");
     prepareSource(twoGroups, GROUP, new GroupId(1));
+  }
+
+  @Test
+  void acceptsALogInTheMoveFormatBesideARebuiltStore() {
+    rebuildStores(GROUP, MoveFormat.PRESENT);
+
+    assertThatCode(() -> prepareSource(cluster, GROUP)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PRESENT", "UNKNOWN"})
+  void forcesNoRecoveryFromAnEarlierFormatIfAnUnappliedLogMayHaveMoves(MoveFormat logFormat) {
+    cluster.getProcesses(GROUP).forEach(process -> process.configuration = null);
+    rebuildStores(new GroupId(1), logFormat);
+
+    assertThatThrownBy(() -> prepareSource(cluster, GROUP, new GroupId(1)))
+        .hasMessageContaining("group 1 needs a leader first");
+  }
+
+  @Test
+  void waitsForTheFormatOfTheSourcesLog() {
+    rebuildStores(GROUP, MoveFormat.UNKNOWN);
+
+    assertThatThrownBy(
+            () -> createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
+        .hasMessageContaining("to report the format of its log");
+  }
+
+  private void rebuildStores(GroupId group, MoveFormat logFormat) {
+    setAppliedFormat(group, GroupFormat.INITIAL);
+    cluster.slotUsage = new SlotUsageReport(0, List.of(), List.of(), logFormat);
+  }
+
+  private void setAppliedFormat(GroupId group, GroupFormat format) {
+    ProcessConfiguration configuration =
+        new ProcessConfiguration(
+            GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, format, null);
+    cluster.getProcesses(group).forEach(process -> process.configuration = configuration);
   }
 
   @Test

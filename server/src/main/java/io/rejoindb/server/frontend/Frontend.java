@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.records.RecordService;
@@ -154,7 +155,7 @@ public final class Frontend {
   }
 
   /** Returns the slots that have traffic or, if {@code includesSizes}, keys. It blocks. */
-  public SlotUsageReport measureSlotUsage(boolean includesSizes) {
+  public SlotUsageReport measureSlotUsage(boolean includesSizes, MoveFormat moveFormat) {
     SlotSizes sizes = includesSizes ? context.replica().fetchSlotSizes().join() : SlotSizes.EMPTY;
     Topology topology = context.topology();
     int groupIdLimit =
@@ -165,7 +166,8 @@ public final class Frontend {
         SlotStatsCommand.listUsage(context, IntStream.range(0, HashSlots.SLOT_COUNT), sizes)
             .filter(usage -> usage.requestCount() > 0 || usage.keyCount() > 0)
             .toList(),
-        topology.listAddedMembers());
+        topology.listAddedMembers(),
+        moveFormat);
   }
 
   /** Starts to listen. It may be called again after a failure. */

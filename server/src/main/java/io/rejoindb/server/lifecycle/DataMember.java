@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
@@ -11,6 +12,7 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.clock.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
@@ -25,6 +27,7 @@ import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.balance.LeaderBalancer;
 import io.rejoindb.server.balance.LeaderSpreadCache;
@@ -254,7 +257,28 @@ final class DataMember implements Member {
 
   @Override
   public Optional<SlotUsageReport> measureSlotUsage(boolean includesSizes) {
-    return Optional.of(frontend.measureSlotUsage(includesSizes));
+    return Optional.of(frontend.measureSlotUsage(includesSizes, readMoveFormat()));
+  }
+
+  private MoveFormat readMoveFormat() {
+    ThreadedReplicaStorage storage = latestStorage;
+    GroupFormat unappliedFormat =
+        storage == null || hasAppliedMoveFormat() ? null : storage.scanUnappliedFormat();
+    // The scan skips the entries that the store applies meanwhile.
+    if (hasAppliedMoveFormat()) {
+      return MoveFormat.PRESENT;
+    }
+    if (unappliedFormat == null) {
+      return MoveFormat.UNKNOWN;
+    }
+    return unappliedFormat.isAtLeast(GroupFormat.SLOT_TAGS)
+        ? MoveFormat.PRESENT
+        : MoveFormat.ABSENT;
+  }
+
+  private boolean hasAppliedMoveFormat() {
+    GroupState state = records.findGroupState();
+    return state != null && state.format().isAtLeast(GroupFormat.SLOT_TAGS);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -9,6 +10,7 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -112,6 +114,18 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   public VolumeVerifier getVerifier() {
     return verifier;
+  }
+
+  /** See {@link Volume#scanUnappliedFormat}. Returns null once the storage has stopped. */
+  public @Nullable GroupFormat scanUnappliedFormat() {
+    try {
+      return supervisor.isStopped() ? null : volume.scanUnappliedFormat();
+    } catch (ImageUnavailableException _) {
+      return null;
+    } catch (IOException failure) {
+      supervisor.fail(failure);
+      return null;
+    }
   }
 
   public StorageMetrics getMetrics() {
