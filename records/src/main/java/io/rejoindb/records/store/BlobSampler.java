@@ -97,7 +97,10 @@ final class BlobSampler {
       Map.Entry<Long, Sample> previous = samplesByOffset.floorEntry(offset);
       if (previous != null && offset < previous.getValue().endOffset) {
         matchCount += previous.getValue().isMatch ? 1 : 0;
-      } else if (findRecord(offset) instanceof BlobRecord record) {
+        continue;
+      }
+      BlobRecord record = findRecord(offset);
+      if (record != null) {
         boolean isMatch = filter.test(record.key) && isLive(record) == countsLive;
         samplesByOffset.put(record.startOffset, new Sample(record.endOffset, isMatch));
         sampledBytes += record.endOffset - record.startOffset;
