@@ -248,7 +248,7 @@ public final class FakeCluster implements ProcessGateway {
                 process.usage,
                 process.configuration,
                 process.slots,
-                null));
+                process.corruptLog));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

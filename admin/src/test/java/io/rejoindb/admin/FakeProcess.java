@@ -48,6 +48,7 @@ public final class FakeProcess {
   public HistoryId planId;
   public MemberName heardLeader;
   public ProcessStatus.SnapshotCopy snapshotCopy;
+  public ProcessStatus.SetAsideLog corruptLog;
   public Membership membership;
   public Term term = new Term(1);
   public long lastIndex;

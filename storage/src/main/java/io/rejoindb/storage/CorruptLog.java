@@ -13,9 +13,12 @@ import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.identity.Identity;
 import io.rejoindb.storage.identity.VolumeRoot;
+import io.rejoindb.storage.log.IntactSuffix;
+import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * @param dataNumber the number of the data directory that held the log
  * @param historyId null if the record itself is corrupt
- * @param lastPosition null if the log could not be opened, or may end before the store
- * @param restorableHistory the log's history if the log starts at index 1 and only the store could
- *     not be opened, and otherwise null
+ * @param lastPosition null if the end of the log is unknown
+ * @param restorableHistory the log's history if the log may replace the store, or the store the
+ *     corrupt part of the log, and otherwise null
  */
 public record CorruptLog(
     long dataNumber,
@@ -71,23 +74,22 @@ public record CorruptLog(
   }
 
   /**
-   * Durably creates {@code target} with a copy of the log and an empty store. If the log is missing
-   * or corrupt, it records that the log is not restorable, and returns false.
+   * Durably creates {@code target} with a copy of the whole log and an empty store, or else of the
+   * store and the later entries. If both are missing or corrupt, it records that the log is not
+   * restorable, and returns false.
    */
-  boolean copyLog(DataDirectory target, LogOptions options, long saltSeed) throws IOException {
+  boolean copyLog(
+      DataDirectory target, StateStore.Factory stores, LogOptions options, long saltSeed)
+      throws IOException {
     Disk disk = target.disk();
+    DataDirectory source =
+        new DataDirectory(disk, VolumeRoot.findSetAsideDirectory(disk, dataNumber));
+    disk.createDirectory(target.path());
+    disk.createDirectory(target.getStorePath());
     try {
-      String sourcePath =
-          new DataDirectory(disk, VolumeRoot.findSetAsideDirectory(disk, dataNumber)).getLogPath();
-      LogReader source = LogReader.openReadOnly(disk, sourcePath, options);
-      if (!source.getRange().base().equals(LogPosition.ZERO)
-          || !source.getRange().getLastPosition().equals(lastPosition)) {
-        throw new CorruptDataException(
-            sourcePath + " does not range from index 1 to " + lastPosition);
+      if (!copyWholeLog(source, target, options, saltSeed)) {
+        copyStoreAndSuffix(source, target, stores, options, saltSeed);
       }
-      disk.createDirectory(target.path());
-      disk.createDirectory(target.getStorePath());
-      source.copySuffix(LogIndex.ZERO.next(), target.getLogPath(), saltSeed);
     } catch (CorruptDataException corrupt) {
       LOGGER.warn("Cannot restore the set-aside log: {}", corrupt.getMessage());
       new CorruptLog(dataNumber, historyId, lastPosition, null).writeRecord(disk);
@@ -96,6 +98,45 @@ public record CorruptLog(
     disk.syncDirectory(target.path());
     disk.syncDirectory(Disk.ROOT);
     return true;
+  }
+
+  private boolean copyWholeLog(
+      DataDirectory source, DataDirectory target, LogOptions options, long saltSeed)
+      throws IOException {
+    try {
+      LogReader log = LogReader.openReadOnly(source.disk(), source.getLogPath(), options);
+      if (log.getRange().base().equals(LogPosition.ZERO)
+          && log.getRange().getLastPosition().equals(lastPosition)) {
+        log.copySuffix(LogIndex.ZERO.next(), target.getLogPath(), saltSeed);
+        return true;
+      }
+    } catch (CorruptDataException corrupt) {
+      LOGGER.warn("Cannot copy the whole set-aside log: {}", corrupt.getMessage());
+      target.disk().deleteRecursively(target.getLogPath());
+    }
+    return false;
+  }
+
+  private void copyStoreAndSuffix(
+      DataDirectory source,
+      DataDirectory target,
+      StateStore.Factory stores,
+      LogOptions options,
+      long saltSeed)
+      throws IOException {
+    Disk disk = source.disk();
+    LogPosition applied = stores.verify(disk, source.findStorePath()).position();
+    IntactSuffix suffix =
+        applied.equals(lastPosition)
+            ? new IntactSuffix(applied, List.of())
+            : IntactSuffix.readAfter(disk, source.getLogPath(), options, applied);
+    if (!suffix.getLastPosition().equals(lastPosition)) {
+      throw new CorruptDataException(source.getLogPath() + " does not end at " + lastPosition);
+    }
+    source.copyStoreTo(target);
+    try (Log log = Log.create(disk, target.getLogPath(), options, saltSeed, applied)) {
+      log.append(suffix.entries());
+    }
   }
 
   private static void write(Encoder out, CorruptLog log) {

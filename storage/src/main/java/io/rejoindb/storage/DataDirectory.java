@@ -7,17 +7,21 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.DiskFile;
 import io.rejoindb.storage.identity.VolumeRoot;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The log and the state store in one data directory, which are always replaced together. */
 record DataDirectory(Disk disk, String path) {
+  private static final int COPY_BUFFER_BYTES = 1 << 20;
+
   private interface MembershipReader {
     List<MembershipEntry> readFrom(LogIndex firstIndex) throws IOException;
   }
@@ -39,6 +43,24 @@ record DataDirectory(Disk disk, String path) {
 
   String getStorePath() {
     return Disk.join(path, "store");
+  }
+
+  /** Durably copies the files of the closed store into the empty store of {@code target}. */
+  void copyStoreTo(DataDirectory target) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(COPY_BUFFER_BYTES);
+    for (String name : disk.list(getStorePath())) {
+      try (DiskFile source = disk.open(Disk.join(getStorePath(), name), Disk.OpenMode.READ);
+          DiskFile copy = disk.open(Disk.join(target.getStorePath(), name), Disk.OpenMode.WRITE)) {
+        long sizeBytes = source.size();
+        for (long offset = 0; offset < sizeBytes; offset += COPY_BUFFER_BYTES) {
+          source.read(
+              buffer.clear().limit((int) Math.min(COPY_BUFFER_BYTES, sizeBytes - offset)), offset);
+          copy.write(buffer.flip(), offset);
+        }
+        copy.sync();
+      }
+    }
+    disk.syncDirectory(target.getStorePath());
   }
 
   /** Durably renames the closed store, and deletes one that was set aside earlier. */

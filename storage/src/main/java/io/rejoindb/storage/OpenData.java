@@ -1,11 +1,11 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.identity.Identity;
+import io.rejoindb.storage.log.IntactSuffix;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.Closeable;
@@ -60,22 +60,48 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
           StateStore _ = store) {
         if (failure instanceof CorruptDataException) {
           LogPosition last =
-              store == null && log != null ? findRestorableEnd(log, identity.state()) : null;
-          CorruptLog.saveRecord(directory.disk(), identity, last, last != null);
+              log == null
+                  ? findEndAfterStore(directory, stores, store, options)
+                  : findRestorableEnd(log, store);
+          boolean isRestorable =
+              last != null
+                  && last.index().isAfter(LogIndex.ZERO)
+                  && !last.term().isAfter(identity.state().term());
+          CorruptLog.saveRecord(
+              directory.disk(), identity, isRestorable ? last : null, isRestorable);
         }
         throw failure;
       }
     }
   }
 
-  /** Returns null unless {@code log} has entry 1, and no later term than {@code state}. */
-  private static @Nullable LogPosition findRestorableEnd(Log log, DurableState state) {
+  /** Returns null unless {@code log} replaces a missing {@code store}, or ends before it. */
+  private static @Nullable LogPosition findRestorableEnd(Log log, @Nullable StateStore store) {
     LogPosition last = log.getRange().getLastPosition();
-    return log.getRange().base().equals(LogPosition.ZERO)
-            && last.index().isAfter(LogIndex.ZERO)
-            && !last.term().isAfter(state.term())
-        ? last
-        : null;
+    if (store == null) {
+      return log.getRange().base().equals(LogPosition.ZERO) ? last : null;
+    }
+    LogPosition applied = store.getAppliedState().position();
+    return applied.index().isAfter(last.index()) ? applied : null;
+  }
+
+  /** Returns the end of a log that cannot be opened, or null unless the store covers its damage. */
+  private static @Nullable LogPosition findEndAfterStore(
+      DataDirectory directory,
+      StateStore.Factory stores,
+      @Nullable StateStore store,
+      LogOptions options) {
+    try {
+      AppliedState applied =
+          store == null
+              ? stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true)
+              : store.getAppliedState();
+      return IntactSuffix.readAfter(
+              directory.disk(), directory.getLogPath(), options, applied.position())
+          .getLastPosition();
+    } catch (IOException _) {
+      return null; // The caller reports the log's corruption.
+    }
   }
 
   private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed) {

@@ -516,17 +516,23 @@ public final class Volume implements ImageProvider, Closeable {
   /**
    * Does what {@link #setDataAside} does, and records the log's end. Without a leader the log may
    * be the last copy: if it is intact from index 1, only the store is set aside, and the volume
-   * then equals one whose process ended before the first flush. Only {@link #close} may follow.
+   * then equals one whose process ended before the first flush. If it is corrupt, {@link
+   * #restoreLog} may still use the store. Only {@link #close} may follow.
    *
    * @param hasLeader whether the group has a serving leader, which can replace the data
    */
   public void setCorruptDataAside(boolean hasLeader) throws IOException {
-    if (!hasLeader && canRebuildStore()) {
+    boolean mayBeLastCopy = !hasLeader && !closed;
+    boolean hasCorruptLog = mayBeLastCopy && !isLogIntact();
+    if (mayBeLastCopy && !hasCorruptLog && canRebuildStore()) {
       close();
       new DataDirectory(disk, root.getIdentity().getDataDirectory()).setStoreAside();
     } else {
       CorruptLog.saveRecord(
-          disk, root.getIdentity(), data.log().getRange().getLastPosition(), false);
+          disk,
+          root.getIdentity(),
+          data.log().getRange().getLastPosition(),
+          /* isRestorable= */ hasCorruptLog);
       setDataAside();
     }
   }
@@ -546,7 +552,7 @@ public final class Volume implements ImageProvider, Closeable {
     boolean isCopied = false;
     try {
       DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
-      isCopied = log.copyLog(staging, options.log(), nextSaltSeed.incrementAndGet());
+      isCopied = log.copyLog(staging, stores, options.log(), nextSaltSeed.incrementAndGet());
     } finally {
       if (!isCopied) {
         discardImage();
@@ -558,13 +564,13 @@ public final class Volume implements ImageProvider, Closeable {
   }
 
   /** A store that has applied nothing is not rebuilt, so that corruption cannot cause a loop. */
-  private boolean canRebuildStore() throws IOException {
-    if (closed
-        || data.log().getRange().base().index().isAfter(LogIndex.ZERO)
-        || !data.summary().hasStore()
-        || data.store().getAppliedState().position().equals(LogPosition.ZERO)) {
-      return false;
-    }
+  private boolean canRebuildStore() {
+    return data.log().getRange().base().index().equals(LogIndex.ZERO)
+        && data.summary().hasStore()
+        && !data.store().getAppliedState().position().equals(LogPosition.ZERO);
+  }
+
+  private boolean isLogIntact() throws IOException {
     try {
       data.log().verifySegments(() -> false);
       return true;

@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import static io.rejoindb.storage.Fixtures.BLOCK;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
 import static io.rejoindb.storage.Fixtures.flipBit;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
@@ -192,6 +194,45 @@ class RecoverySourceTest {
     assertThat(subject.readFrom(1)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "31, 32, true, true",
+    "31, 32, false, true",
+    "32, 32, true, true",
+    "32, 32, false, true",
+    "33, 33, true, true",
+    "33, 33, false, true",
+    "32, 31, true, false",
+    "32, 31, false, false",
+    "33, 32, true, false"
+  })
+  void restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment(
+      int damagedIndex, int flushedIndex, boolean isRunning, boolean isRestored)
+      throws IOException {
+    List<LogEntry> entries = createEntries(1, 31, 33, 100);
+    subject.volume.appendEntries(entries);
+    // Replacing a suffix starts a segment. Each of these batches takes one block of it.
+    for (LogEntry entry : entries) {
+      subject.volume.appendEntries(List.of(entry));
+    }
+    subject.volume.applyEntries(entries.subList(0, flushedIndex - 30));
+    subject.stores.current.requestFlush();
+    flipBit(listSegments("data-1/log").getLast(), (damagedIndex - 31) * BLOCK + 40);
+    if (isRunning) {
+      subject.volume.setCorruptDataAside(false);
+    }
+    subject.reopen();
+    assertThat(subject.volume.getState().history()).isNull();
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.volume.getState().history() != null).isEqualTo(isRestored);
+    assertThat(subject.stores.current.entries).hasSize(isRestored ? flushedIndex : 0);
+    assertThat(subject.readFrom(flushedIndex + 1))
+        .isEqualTo(isRestored ? entries.subList(flushedIndex - 30, 3) : List.of());
+  }
+
   private void reopenWithoutStore() throws IOException {
     subject.volume.close();
     subject.disk.deleteRecursively("data-1/store");
@@ -211,11 +252,12 @@ class RecoverySourceTest {
   }
 
   private void damageFirstSegment(String logPath) throws IOException {
-    flipBit(
-        listSorted(directory.resolve(logPath)).stream()
-            .filter(path -> path.toString().endsWith(".log"))
-            .findFirst()
-            .orElseThrow(),
-        10);
+    flipBit(listSegments(logPath).getFirst(), 10);
+  }
+
+  private List<Path> listSegments(String logPath) throws IOException {
+    return listSorted(directory.resolve(logPath)).stream()
+        .filter(path -> path.toString().endsWith(".log"))
+        .toList();
   }
 }

@@ -238,7 +238,10 @@ public final class ForcedRecovery {
     List<GroupView.Responder> logHolders = listLogHolders(view);
     if (logHolders.isEmpty()) {
       throw new AdminException(
-          "no running replica of group " + view.group() + " has a log to recover from");
+          "no running replica of group "
+              + view.group()
+              + " has a log to recover from"
+              + GroupAnalysis.describeSetAsideData(view));
     }
     return logHolders.stream()
         .filter(ForcedRecovery::hasSeatInOwnLog)

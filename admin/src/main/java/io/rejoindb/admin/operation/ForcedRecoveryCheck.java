@@ -150,8 +150,11 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
               .formatted(responder.name(), last.index())
           : "";
     }
-    // The positions cannot be compared. A member that has a log again got it from a later leader.
-    return responder.core().membership() == null
+    // The positions cannot be compared. A log that has admitted the member again is the later one.
+    Seat seat =
+        Objects.requireNonNull(source.core().membership()).membership().findSeat(responder.name());
+    boolean isReadmitted = seat != null && seat.isMatchedBy(responder.report().generations());
+    return responder.core().membership() == null || (hasSameHistory(log, source) && !isReadmitted)
         ? " %s has set corrupt data aside, which may have a later log.".formatted(responder.name())
         : "";
   }

@@ -244,11 +244,7 @@ public final class GroupAnalysis {
             + view.group()
             + " --accept-data-loss";
     return switch (obstacle.kind()) {
-      case NO_MEMBERSHIP ->
-          new Explanation(
-              "No running replica has this group's data.",
-              "In a new cluster, start every replica and run: rejoindb init --config CONFIG."
-                  + " Otherwise restart the replicas on their own volumes.");
+      case NO_MEMBERSHIP -> explainMissingData(forceRecovery);
       case WAITING_FOR_MEMBERS ->
           new Explanation(
               "It waits for "
@@ -287,6 +283,29 @@ public final class GroupAnalysis {
               "It is electing a leader or recovering: " + obstacle.detail() + ".",
               "Run status again in a few seconds.");
     };
+  }
+
+  private Explanation explainMissingData(String forceRecovery) {
+    String setAsideData = describeSetAsideData(view);
+    return new Explanation(
+        "No running replica has this group's data" + setAsideData + ".",
+        setAsideData.isEmpty()
+            ? "In a new cluster, start every replica and run: rejoindb init --config CONFIG."
+                + " Otherwise restart the replicas on their own volumes."
+            : "Keep that data, and restart the other replicas on their own volumes."
+                + forceRecovery);
+  }
+
+  /** Returns a clause, after a semicolon, with the members that have set corrupt data aside. */
+  public static String describeSetAsideData(GroupView view) {
+    List<MemberName> names =
+        view.findDataObservations(Observation::hasCorruptLog).stream()
+            .map(Observation::name)
+            .toList();
+    return names.isEmpty()
+        ? ""
+        : "; corrupt data, which may be the last copy, is in set-aside-N on the volume of "
+            + StatusText.formatNames(names);
   }
 
   private String adviseOnAwaitedMembers(List<MemberName> names) {

@@ -99,7 +99,7 @@ final class MemberAnalysis {
           explainCopy(process.snapshotCopy()));
     }
     if (!seat.isHeldBy(report.generation())) {
-      return new Verdict(MemberState.UNPROVEN, explainUnadmitted(seat, report));
+      return new Verdict(MemberState.UNPROVEN, explainUnadmitted(seat, observation, report));
     }
     if (!seat.isVoter()) {
       return new Verdict(MemberState.LEARNER, explainLearner(seat, lag));
@@ -158,14 +158,17 @@ final class MemberAnalysis {
     };
   }
 
-  private String explainUnadmitted(Seat seat, Report report) {
+  private String explainUnadmitted(Seat seat, Observation observation, Report report) {
     if (report.admission() != null && !seat.isListedIn(report.admission().openedGenerations())) {
       return "The group has since admitted another process of this name. This one counts for"
           + " nothing and exits when it learns that; check that the address file is up to date.";
     }
     String volume;
     if (report.history() == null) {
-      volume = "an empty volume";
+      volume =
+          observation.hasCorruptLog()
+              ? "a volume whose corrupt data is now in set-aside-N"
+              : "an empty volume";
     } else if (seat.isMatchedBy(report.generations())) {
       volume = "a matching volume";
     } else {

@@ -62,4 +62,9 @@ public record Observation(
                 .map(ProcessConfiguration::supportedFormat)
                 .orElse(GroupFormat.CHUNKS));
   }
+
+  /** Returns whether the volume's data has replaced corrupt data, which is set aside. */
+  public boolean hasCorruptLog() {
+    return status != null && status.corruptLog() != null;
+  }
 }

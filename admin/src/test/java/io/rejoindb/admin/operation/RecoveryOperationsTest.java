@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessStatus.SetAsideLog;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.admin.protocol.SlotsReport;
@@ -22,6 +23,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.io.IOException;
@@ -199,6 +201,43 @@ class RecoveryOperationsTest {
     assertThatThrownBy(
             () -> createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
         .hasMessageContaining("to report the format of its log");
+  }
+
+  @Test
+  void namesTheSetAsideDataOfAGroupWithoutALog() {
+    ForcedRecovery recovery = createForcedRecovery();
+    for (var process : cluster.getProcesses(GROUP)) {
+      process.wipe();
+      process.obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "");
+    }
+    cluster.getProcess("orders-0-1").corruptLog = new SetAsideLog(null, null, false);
+    String expected = "set-aside-N on the volume of orders-0-1";
+
+    var status = cluster.client.getGroupStatus(GROUP);
+
+    assertThat(status.reason()).contains(expected);
+    assertThat(status.advice()).doesNotContain("init");
+    assertThat(status.members().get(1).reason()).contains("set-aside-N");
+    assertThatThrownBy(() -> recovery.recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void refusesACorruptLogOfUnknownLengthUnlessTheSourceHasReadmittedItsMember() {
+    var member = cluster.getProcess("orders-0-1");
+    member.corruptLog = new SetAsideLog(member.history.id(), null, false);
+    var source = cluster.getProcess("orders-0-3");
+    source.lastIndex++;
+    Membership readmitted = source.membership;
+    source.membership =
+        readmitted.replaceSeat(member.name, Seat.createAbsent(member.name, MemberKind.DATA));
+    ForcedRecovery recovery = createForcedRecovery();
+
+    assertThatThrownBy(() -> recovery.recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
+        .hasMessageContaining("orders-0-1 has set corrupt data aside, which may have a later log");
+
+    source.membership = readmitted;
+    assertThat(recovery.recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {})).hasSize(1);
   }
 
   private void rebuildStores(GroupId group, MoveFormat logFormat) {

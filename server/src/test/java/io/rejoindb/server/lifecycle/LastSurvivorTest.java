@@ -72,6 +72,16 @@ class LastSurvivorTest {
     assertRecoversAllRecords();
   }
 
+  @Test
+  void keepsItsStoreWhenTheLogCannotBeOpened() throws Exception {
+    loseOtherVolumes("24h");
+    damageFiles(store.resolveSibling("log"), "*.log", 10);
+    cluster.startAll();
+    cluster.getRun(SURVIVOR).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
+
+    assertRecoversAllRecords();
+  }
+
   private void loseOtherVolumes(String scrubInterval) throws Exception {
     cluster =
         new InProcessCluster(

@@ -121,9 +121,7 @@ public sealed class LogReader permits Log {
 
   private void verifySegment(Segment segment, LogIndex lastIndex) throws IOException {
     try (SegmentReader reader = new SegmentReader(disk, directory, segment.id(), options, 0)) {
-      if (reader.getSizeBytes() < segment.sizeBytes()) {
-        throw reader.describeCorruption("the file was cut to " + reader.getSizeBytes() + " bytes");
-      }
+      reader.checkSize(segment);
       LogIndex verifiedIndex = segment.firstIndex().previous();
       do {
         Batch batch = reader.readBatch();

@@ -34,12 +34,7 @@ record LogTail(
     disk.syncDirectory(directory);
     // This precedes the listing, because another process may be appending to the log.
     long newestNumber = new NewestSegmentFile(disk, directory).readNumber();
-    List<SegmentId> files =
-        disk.list(directory).stream()
-            .map(SegmentId::parseFileName)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparingLong(SegmentId::number))
-            .toList();
+    List<SegmentId> files = listSegmentFiles(disk, directory);
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer =
           arena
@@ -65,6 +60,14 @@ record LogTail(
     throw new CorruptDataException(directory + " has no readable segment");
   }
 
+  static List<SegmentId> listSegmentFiles(Disk disk, String directory) throws IOException {
+    return disk.list(directory).stream()
+        .map(SegmentId::parseFileName)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparingLong(SegmentId::number))
+        .toList();
+  }
+
   /** Returns the tail after the segment's last intact batch, or null if it has none. */
   private static @Nullable LogTail readTail(
       SegmentReader reader, SegmentId id, List<SegmentId> files) throws IOException {
@@ -79,9 +82,7 @@ record LogTail(
         || !layout.segments().getLast().id().equals(id)) {
       throw reader.describeCorruption("the first batch does not describe this segment");
     }
-    if (reader.getSizeBytes() < layout.segments().getLast().sizeBytes()) {
-      throw reader.describeCorruption("the file was cut to " + reader.getSizeBytes() + " bytes");
-    }
+    reader.checkSize(layout.segments().getLast());
     MembershipIndex memberships =
         new MembershipIndex(layout.segments().getLast().firstIndex(), List.of());
     try {

@@ -48,10 +48,6 @@ final class SegmentReader implements Closeable {
     return offset;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
-  }
-
   /** Returns the next batch and advances, or returns null if there is no intact batch here. */
   @Nullable Batch readBatch() throws IOException {
     BatchHeader header = readHeader(offset);
@@ -69,6 +65,24 @@ final class SegmentReader implements Closeable {
       return batch;
     } catch (MalformedDataException malformed) {
       throw describeCorruption(malformed.toString());
+    }
+  }
+
+  /** Returns the next intact batch, skipping damaged blocks, or null at the end of the file. */
+  @Nullable Batch findIntactBatch() throws IOException {
+    for (; offset < sizeBytes; offset += options.blockSize()) {
+      Batch batch = readBatch();
+      if (batch != null) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  /** Throws if the file is shorter than {@code segment}. */
+  void checkSize(Segment segment) throws CorruptDataException {
+    if (sizeBytes < segment.sizeBytes()) {
+      throw describeCorruption("the file was cut to " + sizeBytes + " bytes");
     }
   }
 
