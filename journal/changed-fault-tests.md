@@ -47,7 +47,7 @@ These stop during their setup on e0523b76. That second reader ran an adapted cop
 | --- | --- | --- | --- |
 | An [abandoned](bugs/abandoned-force-recover-wipes-live-group.md) and an [interrupted](bugs/interrupted-force-recover-blocks-intact-volumes.md) `force-recover` | The command waits for stopped members. The copies name them with `--lost-member`. | `AbandonedForceRecoverTest` | Stricter: the group must serve |
 | A [refused claim](bugs/refused-lost-group-stays.md), and a [claim with older rows](bugs/claim-prefers-older-copy.md) | The same, for [other groups' members](bugs/force-recover-misses-successor.md) | `SlotOwnerTest` | As strict on the cause and the answers, but in one process |
-| A recovery beside an [unknown group](bugs/recovery-skips-unknown-group.md), also [after growth from one group](bugs/grown-cluster-skips-confirmation.md) | The same | `SlotOwnerTest`, `RecoveryOperationsTest` | As strict for the command and for the leader. Neither checks the step between them, in which `SlotActions` passes the announcement on. |
+| A recovery beside an [unknown group](bugs/recovery-skips-unknown-group.md), also [after growth from one group](bugs/grown-cluster-skips-confirmation.md) | The same | `SlotOwnerTest`, `RecoveryOperationsTest`, `SlotActionsTest` | As strict for the command and for the leader. `SlotActionsTest` was added for the step between them. |
 | The [feed at a deposed leader](bugs/feed-current-at-deposed-leader.md) | A redirected connection [closes](bugs/pipeline-hole.md). The copy declares `independent-writes`. | `DeposedLeaderFeedTest` | Stricter in each round, since it requires an error, with 3 rounds instead of 8 |
 | A [write to a slot that stays](bugs/wrong-moved-for-staying-slot.md) | The same close, after the right replies. The copy reconnects, and failed on ad7e6fde. | `SlotMoveTest`, `PipelineRefusalTest` | Stricter: the write must be executed |
 | A [downgrade after a crash](bugs/downgrade-after-leader-crash.md) | It waits for a flush that the fix prevents. The copy tolerates the timeout. | `EarlierBuildTest` | See above |
