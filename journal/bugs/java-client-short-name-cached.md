@@ -7,6 +7,7 @@
 **Fix.** The spellings of a name with up to 7 letters take turns by time, evenly over the cache's 30 s. Adding a final dot was rejected, because it turns the search domains off.
 
 **What remains.** A change is seen up to 1 s late for five letters, 4.5 s for three, and 10.4 s for two.
+`CacheBypassingNameServiceTest.twoLetterNameGetsAnUncachedSpellingEverySecond`, expected to fail, shows it.
 
 **Cost.** That delay now also applies at the start of an outage.
 

@@ -16,6 +16,7 @@ intact volumes could look corrupt. Replacing the file by a rename needs two sync
 
 **What remains.** Zeros from some batch to the end of a segment look like a log that ends there. Telling them apart needs a second synced write for
 every batch. It acts as a rollback, which the group tolerates on two of five volumes.
+`DamagedVolumeTest.zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption`, expected to fail, shows it.
 
 **Cost.** One more small write and sync for each segment, that is for every 1 to 32 MiB of log, and at each replacement of a suffix.
 

@@ -12,6 +12,7 @@ output, and closes once the kernel reports that the client has acknowledged ever
 An abort sends the replies before the first unanswered request.
 
 **What remains.** A client that takes nothing for 10 s, or needs over 60 s, loses its replies. So does a connection that is evicted for holding scarce memory, since the unsent replies are that memory.
+A stop cannot both end in a bounded time and wait for such a client. `RoutingTest.clientThatStallsDuringADrainGetsTheReplyOfItsWrite`, expected to fail, shows it.
 
 **Cost.** A stop takes up to 10 s longer if such a client has stalled, and up to 60 s if it is slow.
 

@@ -10,6 +10,7 @@
 
 **What remains.** `EIO` from the log or the store still ends the process, and the operator starts it on an empty volume. Treating it as corruption was rejected: an outage of shared storage
 hits several members at once, and they would all give up intact data.
+`DamagedVolumeTest.anUnreadableSegmentIsCorruption`, expected to fail, shows it for the log, with `ELOOP` in place of `EIO`.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheBypassingNameServiceTest {
   private static final Path HOSTS_FILE = Path.of(System.getProperty("jdk.net.hosts.file"));
@@ -27,6 +28,18 @@ class CacheBypassingNameServiceTest {
 
   @Test
   void shortNameGetsAnUncachedSpellingEverySecond() {
+    assertUncachedSpellingEverySecond("redis");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JVM caches each of the four spellings for 30 s",
+      withExceptions = AssertionError.class)
+  void twoLetterNameGetsAnUncachedSpellingEverySecond() {
+    assertUncachedSpellingEverySecond("db");
+  }
+
+  private static void assertUncachedSpellingEverySecond(String name) {
     long lookupIntervalMillis = 200;
     Map<Long, Long> expiryMillisBySpelling = new HashMap<>();
     long lastFreshMillis = 0;
@@ -34,7 +47,8 @@ class CacheBypassingNameServiceTest {
     for (long index = 0; index < 1_000; index++) {
       long nowMillis = index * lookupIntervalMillis;
       long spelling =
-          CacheBypassingNameService.selectVariant("redis", index, nowMillis * 1_000_000) % 32;
+          CacheBypassingNameService.selectVariant(name, index, nowMillis * 1_000_000)
+              % (1L << name.length());
       if (expiryMillisBySpelling.getOrDefault(spelling, 0L) <= nowMillis) {
         expiryMillisBySpelling.put(spelling, nowMillis + 30_000);
         lastFreshMillis = nowMillis;

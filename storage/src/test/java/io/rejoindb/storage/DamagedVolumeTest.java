@@ -12,6 +12,7 @@ import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeRefusedException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Volumes whose files are missing, unreadable or from different moments. */
 class DamagedVolumeTest {
@@ -131,6 +133,37 @@ class DamagedVolumeTest {
     subject.reopen();
     assertThat(subject.volume.getCorruptionFoundAtOpen()).contains("segment 2");
     assertThat(subject.volume.getState().history()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Zeros up to the end of the newest segment equal space that was never written",
+      withExceptions = AssertionError.class)
+  void zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption() throws IOException {
+    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+    Path segment = listSegments().getLast();
+    byte[] firstBatchesAndZeros = Files.readAllBytes(segment);
+    subject.volume.appendEntries(ENTRIES.subList(1, 2));
+    subject.volume.appendEntries(ENTRIES.subList(2, 3));
+    subject.volume.close();
+    Files.write(segment, firstBatchesAndZeros);
+
+    subject.reopen();
+
+    assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read error may be an outage of intact storage, so it is fatal",
+      withExceptions = FileSystemException.class)
+  void anUnreadableSegmentIsCorruption() throws IOException {
+    appendEntries();
+    makeUnreadable(directory.relativize(listSegments().getLast()).toString());
+
+    subject.reopen();
+
+    assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
   }
 
   @Test

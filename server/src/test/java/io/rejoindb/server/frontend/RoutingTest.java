@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoutingTest extends FrontendTestBase {
   private static final String MOVED_TO_NEW_LEADER = "-MOVED 3300 127.0.0.1:7003";
@@ -196,14 +197,32 @@ class RoutingTest extends FrontendTestBase {
 
   @Test
   void drainEndsIfAClientDoesNotReadTheReplyOfItsWrite() throws IOException {
+    sendWriteBehindALargeReply();
+
+    assertThat(server.frontend.drain(Duration.ZERO)).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stop cannot wait without a limit for a client that reads nothing",
+      withExceptions = IOException.class)
+  void clientThatStallsDuringADrainGetsTheReplyOfItsWrite() throws IOException {
+    sendWriteBehindALargeReply();
+    RespSocket observer = server.connect();
+    await().pollInSameThread().until(() -> observer.call("EXISTS c").equals("1"));
+
+    assertThat(server.frontend.drain(Duration.ZERO)).succeedsWithin(Duration.ofSeconds(30));
+
+    assertThat(client.receive(2).getLast()).isEqualTo("1");
+  }
+
+  private void sendWriteBehindALargeReply() throws IOException {
     Duration minute = Duration.ofMinutes(1);
     startServer(
         new FrontendOptions(minute, minute, Duration.ofMillis(200), 10, 64 << 20, 1), false);
     server.replica.startServing();
     client.call("SET b " + "x".repeat(8 << 20));
     client.send("GET b", "INCR c");
-
-    assertThat(server.frontend.drain(Duration.ZERO)).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
