@@ -93,8 +93,15 @@ public interface ReplicaStorage {
   void discardStore(Runnable onDiscarded);
 
   /**
+   * Lets the {@link #installImage} that follows at once run {@link #discardStore} if an earlier
+   * write finds the disk full.
+   */
+  default void allowStoreDiscard(Runnable onDiscarded) {}
+
+  /**
    * Atomically replaces the log and the state machine by the staged image, after all earlier writes
-   * and applies. The core submits no append or apply until the callback.
+   * and applies. Those applies are skipped on a full disk. The core submits no append or apply
+   * until the callback.
    */
   void installImage(Runnable onDurable);
 }

@@ -191,6 +191,13 @@ public final class ImageFetcher {
           log.getCommitIndex().next(),
           "cannot be compared with the snapshot, and a recovery may have gone without them");
     }
+    // The condition is that of onNoSpace: a crash may follow the discard and precede the install.
+    if (log.hasStore() && isMissingFromLog(summary.base())) {
+      storage.allowStoreDiscard(() ->
+          events.emitEvent(
+              ReplicaEvent.Kind.STORE_DISCARDED,
+              "a write that precedes the staged image waits for free space"));
+    }
     log.install(
         summary,
         () ->

@@ -58,6 +58,15 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   private volatile boolean applyWaitingForSpace;
 
+  /** Set while an installation waits for the earlier writes and applies. */
+  private volatile boolean installQueued;
+
+  /** Set from a full disk until the queued installation. Confined to {@link #applier}. */
+  private boolean skipsReplacedApplies;
+
+  /** The callback of {@link #allowStoreDiscard}. Only {@link #writer} clears it. */
+  private volatile @Nullable Runnable onDiscardedForInstall;
+
   /** Confined to {@link #maintainer}. */
   private boolean hasRecentMaintenance;
 
@@ -87,7 +96,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
             supervisor, isCancelled -> volume.scrubFiles(isCancelled, ThreadLocalRandom.current()));
     this.writer =
         new MergingWorker(
-            "log-writer", supervisor, coreExecutor, this::writeEntries, this::reclaimSpace);
+            "log-writer",
+            supervisor,
+            coreExecutor,
+            this::writeEntries,
+            this::reclaimSpaceForWriter);
     this.applier =
         new MergingWorker(
             "applier",
@@ -230,14 +243,22 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public void allowStoreDiscard(Runnable onDiscarded) {
+    onDiscardedForInstall = onDiscarded;
+  }
+
+  @Override
   public void installImage(Runnable onDurable) {
     installPhase.incrementAndGet();
+    installQueued = true;
     CompletableFuture<Void> installed = supervisor.createCompletion();
     downloader.suspendUntil(installed);
     // It runs on the applier, after the earlier applies, while the writer waits in its own order.
     Task install =
         new Task.Action(
             () -> {
+              installQueued = false;
+              skipsReplacedApplies = false;
               volume.installImage(supervisor::waitForSpace);
               installed.complete(null);
             },
@@ -245,6 +266,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     writer.submit(
         new Task.Action(
             () -> {
+              onDiscardedForInstall = null;
               applier.submit(install);
               installed.join();
             },
@@ -319,8 +341,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   private void applyToStore(List<LogEntry> entries) throws IOException {
+    skipsReplacedApplies |= installQueued && applyWaitingForSpace;
     try {
-      if (!storeDiscardPending) {
+      if (!storeDiscardPending && !skipsReplacedApplies) {
         volume.applyEntries(entries);
       }
       applyWaitingForSpace = false;
@@ -343,6 +366,16 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private void reclaimSpace() {
     scheduleMaintenance();
     supervisor.deliver(downloader::discardAbandonedImage);
+  }
+
+  /** The writer also submits the installation, so the discard cannot hit the installed store. */
+  private void reclaimSpaceForWriter() {
+    Runnable onDiscarded = onDiscardedForInstall;
+    if (onDiscarded != null) {
+      onDiscardedForInstall = null;
+      discardStore(onDiscarded);
+    }
+    reclaimSpace();
   }
 
   private void scheduleMaintenance() {

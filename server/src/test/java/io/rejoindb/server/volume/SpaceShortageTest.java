@@ -7,15 +7,19 @@ import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.port.FetchResult;
+import io.rejoindb.consensus.port.StagedImage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log, the store and an image compete for the last free space. */
 class SpaceShortageTest {
@@ -95,9 +99,70 @@ class SpaceShortageTest {
   }
 
   @Test
+  void imageIsInstalledWhileAnEarlierApplyWaitsForSpace() throws Exception {
+    stageImage();
+    replica.disk.rejectsApplies = true;
+    storage.applyEntries(committed, () -> {});
+
+    replica.awaitDone(storage::installImage);
+
+    replica.disk.rejectsApplies = false;
+    assertNextEntryIsApplied();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void installDiscardsTheStoreOnlyIfAnEarlierAppendWaitsForSpace(boolean isFull) throws Exception {
+    stageImage();
+    replica.disk.full = isFull;
+    storage.appendEntries(createEntries(1, 5001, 15_000), () -> {});
+
+    AtomicBoolean isDiscarded = new AtomicBoolean();
+    storage.allowStoreDiscard(() -> {
+      isDiscarded.set(true);
+      assertThat(directory.resolve("replica/data-1/store")).doesNotExist();
+      replica.disk.full = false;
+    });
+    replica.awaitDone(storage::installImage);
+
+    assertThat(isDiscarded.get()).isEqualTo(isFull);
+    assertNextEntryIsApplied();
+  }
+
+  @Test
+  void installedStoreIsNotDiscardedForALaterAppend() throws Exception {
+    stageImage();
+    storage.allowStoreDiscard(() -> {});
+    replica.awaitDone(storage::installImage);
+
+    replica.disk.full = true;
+    storage.appendEntries(createEntries(2, 2, 10_000), () -> {});
+    replica.runUntil(() -> replica.notifications.contains(true));
+    replica.disk.full = false;
+
+    assertNextEntryIsApplied();
+  }
+
+  @Test
   void storeIsDiscardedWithoutAllocatingSpace() {
     replica.disk.full = true;
 
     assertThatCode(replica.volume::discardStore).doesNotThrowAnyException();
+  }
+
+  /** Stages an image that has applied entry 1 of term 2. */
+  private void stageImage() throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source")) {
+      source.commitEntries(createEntries(2, 1, 1));
+      assertThat(replica.<FetchResult>await(done -> storage.fetchImage(source.peer, false, done)))
+          .isInstanceOf(StagedImage.class);
+    }
+  }
+
+  private void assertNextEntryIsApplied() throws Exception {
+    replica.commitEntries(createEntries(2, 2, 2));
+    try (var image = replica.volume.exportImage(false)) {
+      assertThat(image.getManifest().log().base().index().value()).isEqualTo(2);
+    }
   }
 }

@@ -128,6 +128,11 @@ final class StorageHarness implements StorageListener, Closeable {
     await(result -> operation.accept(() -> result.accept(true)));
   }
 
+  void commitEntries(List<LogEntry> entries) throws InterruptedException {
+    awaitDone(done -> storage.appendEntries(entries, done));
+    awaitDone(done -> storage.applyEntries(entries, done));
+  }
+
   List<LogEntry> readFrom(long firstIndex) throws InterruptedException {
     return await(result ->
         storage.readEntries(new LogIndex(firstIndex), new LogIndex(1 << 20), 1 << 20, result));
@@ -163,7 +168,7 @@ final class StorageHarness implements StorageListener, Closeable {
     }
   }
 
-  private CompletableFuture<Channel> connect(Peer source) {
+  CompletableFuture<Channel> connect(Peer source) {
     CompletableFuture<Channel> result = new CompletableFuture<>();
     var connecting =
         new Bootstrap()

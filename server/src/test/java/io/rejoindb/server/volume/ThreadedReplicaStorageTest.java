@@ -3,7 +3,6 @@ package io.rejoindb.server.volume;
 import static io.rejoindb.server.volume.StorageHarness.createEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
@@ -136,9 +135,9 @@ class ThreadedReplicaStorageTest {
   @Test
   void anImageIsFetchedAndInstalledEvenIfADiscardFollowsAtOnce() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
-      commit(source, createEntries(1, 1, 20));
+      source.commitEntries(createEntries(1, 1, 20));
       source.awaitDone(done -> source.storage.appendEntries(createEntries(2, 21, 25), done));
-      commit(replica, createEntries(1, 1, 2));
+      replica.commitEntries(createEntries(1, 1, 2));
 
       storage.fetchImage(source.peer, false, _ -> completed.add(-1));
       StagedImage image = (StagedImage) fetchImage(source.peer);
@@ -149,7 +148,7 @@ class ThreadedReplicaStorageTest {
       assertThat(completed).as("the replaced fetch has no callback").containsExactly(1);
       assertThat(image.historyId()).isEqualTo(StorageHarness.HISTORY.id());
       assertThat(image.log().appliedIndex().value()).isEqualTo(20);
-      commit(replica, createEntries(2, 26, 26));
+      replica.commitEntries(createEntries(2, 26, 26));
       assertThat(replica.readFrom(21)).isEqualTo(createEntries(2, 21, 26));
     }
   }
@@ -157,7 +156,7 @@ class ThreadedReplicaStorageTest {
   @Test
   void aDiscardedImageStaysForResumingUntilTheLogIsCompacted() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
-      commit(source, createEntries(1, 1, 20));
+      source.commitEntries(createEntries(1, 1, 20));
       assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
     }
     storage.discardImage();
@@ -175,14 +174,14 @@ class ThreadedReplicaStorageTest {
     StorageHarness source = new StorageHarness(directory, "source");
     source.close();
     assertThat(fetchImage(source.peer)).isInstanceOf(FetchResult.Failed.class);
-    commit(replica, createEntries(1, 1, 1));
+    replica.commitEntries(createEntries(1, 1, 1));
     assertThat(replica.notifications).isEmpty();
   }
 
   @Test
   void aCorruptImageIsNotStagedAndItsSourceLearnsOfTheCorruption() throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
-      commit(source, createEntries(1, 1, 20));
+      source.commitEntries(createEntries(1, 1, 20));
       source.volume.exportImage(false).close();
       String table =
           source.disk.list("data-1/store").stream()
@@ -203,7 +202,7 @@ class ThreadedReplicaStorageTest {
   @ValueSource(ints = {0, 2})
   void aFetchEndsBeforeAFileIfTheRestDoesNotFit(int fittingFileCount) throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
-      commit(source, createEntries(1, 1, 20));
+      source.commitEntries(createEntries(1, 1, 20));
       File stagedStore = directory.resolve("replica/data-2/store").toFile();
       replica.disk.availableBytes =
           () -> {
@@ -229,9 +228,9 @@ class ThreadedReplicaStorageTest {
 
   @Test
   void aVolumeWithoutAStoreReopensWithItsLogAndServesNoImage() throws Exception {
-    commit(replica, createEntries(1, 1, 20));
+    replica.commitEntries(createEntries(1, 1, 20));
     try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
-      commit(receiver, createEntries(1, 1, 2));
+      receiver.commitEntries(createEntries(1, 1, 2));
       receiver.awaitDone(receiver.storage::discardStore);
     }
     try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
@@ -243,14 +242,14 @@ class ThreadedReplicaStorageTest {
       receiver.<FetchResult>await(
           result -> receiver.storage.fetchImage(replica.peer, false, result));
       receiver.awaitDone(receiver.storage::installImage);
-      commit(receiver, createEntries(1, 21, 21));
+      receiver.commitEntries(createEntries(1, 21, 21));
       assertThat(fetchImage(receiver.peer)).isInstanceOf(StagedImage.class);
     }
   }
 
   @Test
   void aStoreIsDiscardedWhileAnApplyWaitsForSpace() throws Exception {
-    commit(replica, createEntries(1, 1, 2));
+    replica.commitEntries(createEntries(1, 1, 2));
     replica.awaitDone(done -> storage.appendEntries(createEntries(1, 3, 4), done));
     replica.disk.rejectsApplies = true;
     storage.applyEntries(createEntries(1, 3, 3), recordCompletion(1));
@@ -272,7 +271,7 @@ class ThreadedReplicaStorageTest {
   @ValueSource(booleans = {false, true})
   void aWriteOnAFullDiskDeletesOnlyAnAbandonedImage(boolean isAbandoned) throws Exception {
     try (StorageHarness source = new StorageHarness(directory, "source")) {
-      commit(source, createEntries(1, 1, 20));
+      source.commitEntries(createEntries(1, 1, 20));
       assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
     }
     if (isAbandoned) {
@@ -296,17 +295,11 @@ class ThreadedReplicaStorageTest {
 
   private void commitUntilCompacted() throws InterruptedException {
     for (int index = 1; replica.notifications.isEmpty() && index < 10_000; index++) {
-      commit(replica, createEntries(1, index, index));
+      replica.commitEntries(createEntries(1, index, index));
     }
   }
 
   private Runnable recordCompletion(int number) {
     return () -> completed.add(number);
-  }
-
-  private static void commit(StorageHarness harness, List<LogEntry> entries)
-      throws InterruptedException {
-    harness.awaitDone(done -> harness.storage.appendEntries(entries, done));
-    harness.awaitDone(done -> harness.storage.applyEntries(entries, done));
   }
 }
