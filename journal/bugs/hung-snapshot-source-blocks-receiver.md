@@ -6,10 +6,9 @@
 
 **Cause.** The source sends keep-alives from a network thread, and the receiver accepted them for 10 minutes. That limit dates from when an export verified its checkpoint.
 
-**Fix.** A receiver allows 20 s for a checkpoint, and then asks another source. The long limit remains for a verification.
+**Fix.** A receiver allows 20 s for a checkpoint, and then asks another source. A verification, which follows only a corrupt copy, reads the whole checkpoint and keeps the long limit.
+Its source stops the keep-alives once one file has taken 15 s, and the receiver gives up 5 s later.
 
-**What remains.** A disk that hangs while its source verifies a checkpoint, which follows only a corrupt copy, still holds the receiver for 10 minutes.
+**Cost.** A source whose flush, or verification of one file, takes over 20 s is asked again later.
 
-**Cost.** A source whose flush takes over 20 s is asked again later.
-
-**Test.** `RemoteImageTest.givesUpASourceWhoseCheckpointHangs`.
+**Tests.** `RemoteImageTest.givesUpASourceWhoseCheckpointHangs` and `givesUpASourceWhoseVerificationHangs`.

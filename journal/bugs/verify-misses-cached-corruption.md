@@ -11,8 +11,8 @@ files with direct I/O. A checkpoint writes its own `CURRENT`, so the live one is
 
 Opening the live log as `inspect` does was rejected: a batch that is being appended looks like damage.
 
-**What remains.** `MANIFEST`, `CURRENT` and the identity are read through the page cache, which can hide damage to the medium.
+`MANIFEST`, `CURRENT` and the identity are read through the page cache, so `verify` and the scrubber evict them first. A recovery does not, since the cached pages may be the last intact copy.
 
 **Cost.** `verify` reads the store twice and the log once, and flushes each store.
 
-**Test.** `VerifyFilesTest`.
+**Tests.** `VerifyFilesTest`, and `VolumeVerifierTest`, whose disk simulates damage that appears at the eviction.

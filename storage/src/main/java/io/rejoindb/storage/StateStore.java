@@ -67,6 +67,11 @@ public interface StateStore extends Closeable {
 
     /** Checks the checksums that can be checked without the store's other files, if any. */
     default void verifyFile(Disk disk, String path) throws IOException {}
+
+    /** Returns whether a checkpoint reads the store's file {@code name} through the page cache. */
+    default boolean isMetadataFile(String name) {
+      return false;
+    }
   }
 
   AppliedState getAppliedState();

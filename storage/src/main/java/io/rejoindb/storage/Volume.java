@@ -14,6 +14,7 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
 import io.rejoindb.storage.image.ImageManifest;
@@ -315,6 +316,7 @@ public final class Volume implements ImageProvider, Closeable {
    * @param isCancelled is polled between files, and skips the rest
    */
   public void verifyFiles(BooleanSupplier isCancelled) throws IOException {
+    evictMetadata();
     var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
     data.log().verifySegments(isCancelled);
   }
@@ -364,6 +366,7 @@ public final class Volume implements ImageProvider, Closeable {
    * @param random orders the files, so that interrupted calls do not all read the same ones
    */
   public void scrubFiles(BooleanSupplier isCancelled, RandomGenerator random) throws IOException {
+    evictMetadata();
     List<String> names = new ArrayList<>();
     // Each name is collected, and so excluded.
     String directory = verifyCheckpoint(names::add);
@@ -382,6 +385,25 @@ public final class Volume implements ImageProvider, Closeable {
               && disk.isDirectory(directory)
               && disk.list(directory).contains(name)) {
             throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Evicts the files that are verified without direct I/O. A recovery does not, since their cached
+   * pages may be the group's last intact copy.
+   */
+  private void evictMetadata() throws IOException {
+    for (String name : IdentityFiles.COPY_NAMES) {
+      disk.evictFromPageCache(name);
+    }
+    try (Closeable _ = lockOpenData(dataLock.readLock())) {
+      if (disk.isDirectory(getStorePath())) {
+        for (String name : disk.list(getStorePath())) {
+          if (stores.isMetadataFile(name)) {
+            disk.evictFromPageCache(Disk.join(getStorePath(), name));
           }
         }
       }

@@ -235,6 +235,11 @@ public final class RocksStoreFactory implements StateStore.Factory {
     }
   }
 
+  @Override
+  public boolean isMetadataFile(String name) {
+    return name.equals("CURRENT") || name.startsWith("MANIFEST-");
+  }
+
   private static void verifyTable(LocalDisk disk, String path) throws IOException {
     RocksDB.loadLibrary();
     try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);

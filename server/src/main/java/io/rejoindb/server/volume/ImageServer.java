@@ -13,7 +13,9 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,9 @@ public final class ImageServer implements AutoCloseable {
   private static final int MAX_TRANSFER_COUNT = 4;
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Keep-alives stop if one file takes longer, so that the receiver asks another source. */
+  private static final Duration FILE_VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
 
   private final ImageProvider provider;
   private final StorageMetrics metrics;
@@ -94,7 +99,7 @@ public final class ImageServer implements AutoCloseable {
         instanceof ImageMessage.Open(boolean includeLog))) {
       throw new ImageUnavailableException("the first frame must open an image");
     }
-    Future<?> keepAlive = startKeepAlive(connection);
+    Future<?> keepAlive = startKeepAlive(connection, () -> true);
     try {
       return provider.exportImage(includeLog);
     } finally {
@@ -104,18 +109,27 @@ public final class ImageServer implements AutoCloseable {
 
   private static ImageMessage verifyFiles(FrameConnection connection, ImageSource image)
       throws IOException {
-    Future<?> keepAlive = startKeepAlive(connection);
+    AtomicLong progressNanos = new AtomicLong(System.nanoTime());
+    Future<?> keepAlive =
+        startKeepAlive(
+            connection,
+            () -> System.nanoTime() - progressNanos.get() < FILE_VERIFICATION_TIMEOUT.toNanos());
     try {
-      image.verifyFiles();
+      image.verifyFiles(() -> progressNanos.set(System.nanoTime()));
       return new ImageMessage.FilesVerified();
     } finally {
       keepAlive.cancel(false);
     }
   }
 
-  private static Future<?> startKeepAlive(FrameConnection connection) {
+  private static Future<?> startKeepAlive(
+      FrameConnection connection, BooleanSupplier isProgressing) {
     return connection.scheduleRepeatedly(
-        () -> connection.send(new ImageMessage.Preparing(), ImageMessage::write),
+        () -> {
+          if (isProgressing.getAsBoolean()) {
+            connection.send(new ImageMessage.Preparing(), ImageMessage::write);
+          }
+        },
         KEEP_ALIVE_INTERVAL);
   }
 

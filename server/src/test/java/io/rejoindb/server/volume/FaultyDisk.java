@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A local disk whose files can refuse to grow, fail a sync, or hold a sync back. */
 final class FaultyDisk implements Disk {
@@ -23,6 +24,10 @@ final class FaultyDisk implements Disk {
   volatile LongSupplier availableBytes = () -> Long.MAX_VALUE;
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
   volatile CompletableFuture<Void> checkpointGate = CompletableFuture.completedFuture(null);
+
+  /** The prefix of the paths whose damage the page cache hides until their eviction. */
+  volatile @Nullable String damagedPathPrefix;
+
   private final LocalDisk disk;
 
   FaultyDisk(LocalDisk disk) {
@@ -46,6 +51,7 @@ final class FaultyDisk implements Disk {
 
       @Override
       public AppliedState verify(Disk ignored, String directory) throws IOException {
+        checkpointGate.join();
         return stores.verify(disk, directory);
       }
 
@@ -54,6 +60,11 @@ final class FaultyDisk implements Disk {
           throws IOException {
         checkpointGate.join();
         return stores.verifyExcept(disk, directory, isExcluded);
+      }
+
+      @Override
+      public boolean isMetadataFile(String name) {
+        return stores.isMetadataFile(name);
       }
 
       @Override
@@ -104,6 +115,18 @@ final class FaultyDisk implements Disk {
         file.close();
       }
     };
+  }
+
+  @Override
+  public void evictFromPageCache(String path) throws IOException {
+    String prefix = damagedPathPrefix;
+    if (prefix != null && path.startsWith(prefix)) {
+      damagedPathPrefix = null;
+      try (DiskFile file = disk.open(path, OpenMode.WRITE)) {
+        file.write(ByteBuffer.allocate(4).putInt(0, 0x01234567), 0);
+      }
+    }
+    disk.evictFromPageCache(path);
   }
 
   @Override

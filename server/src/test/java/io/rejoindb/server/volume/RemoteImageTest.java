@@ -8,6 +8,7 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,20 @@ class RemoteImageTest {
           receiver.await(onFetched -> receiver.storage.fetchImage(source.peer, false, onFetched));
 
       assertThat(result).isNotInstanceOf(StagedImage.class);
+    }
+  }
+
+  @Test
+  void givesUpASourceWhoseVerificationHangs(@TempDir Path directory) throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source");
+        AutoCloseable _ = () -> source.disk.checkpointGate.complete(null);
+        RemoteImage image =
+            RemoteImage.open(
+                source.connect(source.peer).thenApply(FrameConnection::attach), false)) {
+      source.disk.checkpointGate =
+          new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.MINUTES);
+
+      assertThatThrownBy(image::verifyFiles).hasMessageContaining("no frame arrived");
     }
   }
 

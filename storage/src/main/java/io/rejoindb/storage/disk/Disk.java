@@ -74,6 +74,11 @@ public interface Disk {
   /** Makes {@code directory} and everything under it inaccessible to other users. */
   default void restrictAccess(String directory) throws IOException {}
 
+  /**
+   * Makes the next read of {@code path} reach the medium. It ignores a file that it cannot open.
+   */
+  default void evictFromPageCache(String path) throws IOException {}
+
   /** Deletes {@code path} and everything under it. Does nothing if {@code path} is missing. */
   default void deleteRecursively(String path) throws IOException {
     if (isDirectory(path)) {

@@ -163,6 +163,15 @@ public final class LocalDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void evictFromPageCache(String path) {
+    try {
+      PathHandle.evictFromPageCache(resolve(path));
+    } catch (IOException _) {
+      // The read that follows handles a file that cannot be opened.
+    }
+  }
+
+  @Override
   public void createDirectory(String path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       checkResult(SystemCall.MKDIR.call(allocatePath(arena, resolve(path)), DIRECTORY_MODE), path);

@@ -11,6 +11,7 @@ record PathHandle(int descriptor) {
   private static final int LOCK_SH = 1;
   private static final int LOCK_EX = 2;
   private static final int LOCK_NB = 4;
+  private static final int POSIX_FADV_DONTNEED = 4;
 
   static PathHandle openDirectory(Path directory) throws IOException {
     return openPath(directory, SystemCall.O_RDONLY);
@@ -24,6 +25,13 @@ record PathHandle(int descriptor) {
   /** Takes a shared lock, for which NFS requires no write access. */
   static PathHandle lockFileForReading(Path file, Path volume) throws IOException {
     return openLocked(file, SystemCall.O_RDONLY, LOCK_SH, volume);
+  }
+
+  /** Drops the clean pages of {@code file}, if its file system supports that. */
+  static void evictFromPageCache(Path file) throws IOException {
+    PathHandle handle = openPath(file, SystemCall.O_RDONLY);
+    SystemCall.POSIX_FADVISE.call(handle.descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    handle.close();
   }
 
   private static PathHandle openPath(Path path, int flags) throws IOException {

@@ -32,6 +32,7 @@ enum SystemCall {
   LSEEK,
   FTRUNCATE,
   FDATASYNC,
+  POSIX_FADVISE,
   FLOCK,
   MKDIR,
   RENAME,

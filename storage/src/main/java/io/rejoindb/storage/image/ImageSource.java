@@ -30,6 +30,11 @@ public interface ImageSource extends Closeable {
    */
   void verifyFiles() throws IOException;
 
+  /** Like {@link #verifyFiles()}. A local source runs {@code onProgress} before each file. */
+  default void verifyFiles(Runnable onProgress) throws IOException {
+    verifyFiles();
+  }
+
   /** Reads one or more of the manifest's log entries, from {@code firstIndex} on. */
   List<LogEntry> readEntries(LogIndex firstIndex) throws IOException;
 }

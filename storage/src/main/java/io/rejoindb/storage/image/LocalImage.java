@@ -69,8 +69,19 @@ public final class LocalImage implements ImageSource {
 
   @Override
   public void verifyFiles() throws IOException {
+    verifyFiles(() -> {});
+  }
+
+  @Override
+  public void verifyFiles(Runnable onProgress) throws IOException {
     if (!verified) {
-      stores.verify(disk, directory);
+      stores.verifyExcept(
+          disk,
+          directory,
+          _ -> {
+            onProgress.run();
+            return false;
+          });
       verified = true;
     }
   }
