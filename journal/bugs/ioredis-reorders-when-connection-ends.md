@@ -25,3 +25,4 @@ ioredis does not handle the failure of its `ASKING`. If the connection breaks wi
 
 **Test.** The tests of `PipelineRefusalTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
 in moves and leader transfers, with and without TLS.
+`StockClientsTest.ioredisKeepsTheOrderOfUnawaitedCallsInASlotMove`, expected to fail, shows what remains.

@@ -203,13 +203,23 @@ class StockClientsTest {
       value = "the library rejects a queued pipeline whose keys no longer have one owner",
       withExceptions = AssertionError.class)
   void ioredisAutoPipeliningSeesNoErrorInASlotMove() throws Exception {
+    assertThat(runNodeScriptAroundMove("auto-pipeline-after-move.js")).isEqualTo("1,2,1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library sends the second call to the new owner before it resends the first",
+      withExceptions = AssertionError.class)
+  void ioredisKeepsTheOrderOfUnawaitedCallsInASlotMove() throws Exception {
+    assertThat(runNodeScriptAroundMove("unawaited-calls-after-move.js")).isEqualTo("1,2");
+  }
+
+  private String runNodeScriptAroundMove(String scriptName) throws Exception {
     LocalCluster cluster = startStableCluster();
     MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
     String seed = cluster.getAddresses().getAddress(leader).toString();
-    var command = ClientLibrary.createNodeCommand("auto-pipeline-after-move.js", seed).toList();
-
-    assertThat(runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1)))
-        .isEqualTo("1,2,1");
+    var command = ClientLibrary.createNodeCommand(scriptName, seed).toList();
+    return runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1));
   }
 
   @Test
