@@ -39,6 +39,7 @@ import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactor
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClusterClient;
 import redis.clients.jedis.exceptions.JedisMovedDataException;
+import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.util.JedisClusterCRC16;
 
 /** Unmodified Redis clients against real processes. */
@@ -220,6 +221,53 @@ class StockClientsTest {
     String seed = cluster.getAddresses().getAddress(leader).toString();
     var command = ClientLibrary.createNodeCommand(scriptName, seed).toList();
     return runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1));
+  }
+
+  @Test
+  void jedisScansAPartitionAfterItsSlotHasMoved() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    try (var client = RecoveringClients.createJedisClient(getAddresses(cluster))) {
+      client.incr("{b}:1");
+
+      moveSlots(cluster, "3000-3999", 1);
+
+      assertThat(client.scan("0", new ScanParams().match("{b}:*")).getResult())
+          .containsExactly("{b}:1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library routes each command by the slot map of the moment",
+      withExceptions = AssertionError.class)
+  void lettucePipelineKeepsItsOrderAcrossATopologyRefresh() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    var client = clusters.closeLater(CounterClient.createLettuceClient(getAddresses(cluster)));
+    var connection = client.connect();
+    connection.setTimeout(LocalCluster.TIMEOUT);
+    KEY_OF_EACH_GROUP.forEach(connection.sync()::incr);
+    String key = KEY_OF_EACH_GROUP.getFirst();
+    int slot = JedisClusterCRC16.getSlot(key);
+    var source = connection.getPartitions().getPartitionBySlot(slot).getUri();
+    var sourceConnection = connection.getConnection(source.getHost(), source.getPort());
+    sourceConnection.setTimeout(LocalCluster.TIMEOUT);
+    // Simulates network latency to the source group.
+    sourceConnection.setAutoFlushCommands(false);
+
+    var firstWrite = connection.async().set(key, "first");
+    moveSlots(cluster, "3000-3999", 1);
+    Conditions.waitUntil(
+        "the new slot map",
+        () -> {
+          client.refreshPartitions();
+          return connection.getPartitions().getPartitionBySlot(slot).getUri().getPort()
+              != source.getPort();
+        });
+    connection.async().set(key, "second").get();
+    sourceConnection.flushCommands();
+    firstWrite.get();
+
+    assertThat(connection.sync().get(key)).isEqualTo("second");
   }
 
   @Test

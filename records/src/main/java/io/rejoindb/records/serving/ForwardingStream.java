@@ -60,6 +60,8 @@ public final class ForwardingStream {
       List<byte[][]> commands = request.listCommands();
       if (attributes == null
           || commands.isEmpty()
+          // A ForwardedRequest does not carry the argument of Request.requireSlot.
+          || (!request.isWrite() && request.getKeySlot() != request.getSlot())
           || request.getSizeBytes() > ForwardedRequest.MAX_SIZE_BYTES
           // That covers the link's copy of the request, too.
           || !request.tryReserveReply(request.getSizeBytes() + ForwardedRequest.MAX_SIZE_BYTES)) {

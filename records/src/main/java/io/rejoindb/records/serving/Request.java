@@ -63,7 +63,10 @@ public final class Request {
   private @Nullable FeedRequest feedRequest;
   private boolean hasDryRun = true;
 
-  /** Differs from {@link #slot} in a transaction that also has a command without a key. */
+  /**
+   * Differs from {@link #slot} in a transaction that also has a command without a key, and after
+   * {@link #requireSlot}.
+   */
   private int keySlot;
 
   private boolean countsKeysBesideOneSlot;
@@ -163,6 +166,12 @@ public final class Request {
                         ? each.body.isListing() || each.body.isFlush()
                         : each.slot == transaction.keySlot);
     return transaction;
+  }
+
+  /** Has this request redirected unless the group owns {@code requiredSlot}, and returns it. */
+  public Request requireSlot(int requiredSlot) {
+    keySlot = requiredSlot;
+    return this;
   }
 
   /** Keeps this request from moving to a fork, and returns it. */

@@ -51,11 +51,16 @@ final class ClusterCommands {
     return LocalCommand.create(
         name,
         2,
-        (client, _) ->
-            isLayoutValidated(client.context)
-                ? replyGetter.apply(client)
-                : Reply.error(
-                    "NOTAPPLIED this replica has no data and knows no leader; ask another"));
+        (client, _) -> {
+          if (!isLayoutValidated(client.context)) {
+            return Reply.error(
+                "NOTAPPLIED this replica has no data and knows no leader; ask another");
+          }
+          return client.context.topology().isSlotMapUnconfirmed()
+              ? Reply.error(
+                  "NOTAPPLIED this replica has no current slot map from its peers; ask another")
+              : replyGetter.apply(client);
+        });
   }
 
   /** A process on a refused volume learns of its leader only through gossip. */

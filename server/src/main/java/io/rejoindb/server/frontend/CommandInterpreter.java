@@ -163,7 +163,9 @@ final class CommandInterpreter {
     if (command.equals(FeedCommand.COMMAND)) {
       return interpretFeedCommand(arguments, slot);
     }
-    error = findRoutingError(slot, command.isWrite() || client.transaction.isOpen());
+    int requiredSlot =
+        slot == Request.NO_SLOT ? JedisScans.findRequiredSlot(client, command, arguments) : slot;
+    error = findRoutingError(requiredSlot, command.isWrite() || client.transaction.isOpen());
     if (error != null) {
       Exchange queued =
           RequestSequence.isRedirection(error)
@@ -174,7 +176,7 @@ final class CommandInterpreter {
       }
       return command.isWrite() ? rejectWrite(error) : rejectCommand(error);
     }
-    Request request = Request.of(command, arguments, slot);
+    Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     return client.transaction.isOpen()
         ? client.transaction.queueRequest(request)
         : Exchange.ofRequest(request);

@@ -40,7 +40,7 @@ public final class GossipAgent implements OutsideWatermarks {
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
-  private static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
+  static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
 
   private final Topology topology;
   private final GossipHost host;
@@ -78,6 +78,7 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Dials the neighbors. */
   public void start() {
     isStarting = true;
+    topology.getGossipContact().recordStart();
     host.schedule(STARTUP_PERIOD, () -> isStarting = false);
     updateNeighbors();
     host.schedule(TICK_INTERVAL, this::runTick);
@@ -169,6 +170,7 @@ public final class GossipAgent implements OutsideWatermarks {
       link.close();
       return;
     }
+    topology.getGossipContact().recordMessage();
     switch (message) {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
@@ -202,6 +204,7 @@ public final class GossipAgent implements OutsideWatermarks {
     if (claimsFile != null && !claimsFile.isSaving()) {
       saveStoredClaims();
     }
+    topology.getGossipContact().recordTick();
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();

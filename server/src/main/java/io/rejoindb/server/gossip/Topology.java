@@ -38,6 +38,7 @@ public final class Topology {
   private final MemberDirectory configuredAddresses;
 
   private final FormerLeaders formerLeaders = new FormerLeaders();
+  private final GossipContact gossipContact = new GossipContact();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
   private final Map<GroupId, StoredClaims> storedClaimsByGroup = new ConcurrentSkipListMap<>();
   private final AtomicLong revision = new AtomicLong();
@@ -59,7 +60,7 @@ public final class Topology {
 
   private volatile @Nullable LeaderHint ownLeader;
   private volatile @Nullable LeaderHint lastOwnLeader;
-  private @Nullable LeaderHint coreLeader;
+  private volatile @Nullable LeaderHint coreLeader;
   private Term lastCoreTerm = Term.ZERO;
 
   /**
@@ -132,6 +133,22 @@ public final class Topology {
   private synchronized void invalidateSlotMap() {
     slotMap = null;
     revision.incrementAndGet();
+  }
+
+  /**
+   * Returns whether {@link #getSlotMap} may lack moves of any age: the first views are still due,
+   * or this replica is in contact with neither a gossip peer nor a leader.
+   */
+  public boolean isSlotMapUnconfirmed() {
+    boolean isIsolated = gossipContact.isSilent() && coreLeader == null;
+    boolean awaitsViews =
+        gossipContact.isBeforeFirstTick()
+            && layout.getGroups().stream().anyMatch(group -> findView(group) == null);
+    return (isIsolated || awaitsViews) && listGroups().size() > 1;
+  }
+
+  GossipContact getGossipContact() {
+    return gossipContact;
   }
 
   public List<SlotClaim> getOwnClaims() {

@@ -2,6 +2,9 @@ package io.rejoindb.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.util.List;
@@ -64,6 +67,28 @@ class LibraryRoutingTest extends FrontendTestBase {
     client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.8", "READONLY");
 
     assertThat(fetchNodeCounts().getFirst()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "jedis, SCAN 0 MATCH {b}:*, -MOVED 3300",
+    "jedis, SCAN 0 COUNT 5 MATCH *{b}* TYPE hash, -MOVED 3300",
+    "jedis, SCAN 0 MATCH {c}:*, '[0, [{c}:1]]'",
+    "jedis, SCAN 0 MATCH {a}:*, '[0, []]'",
+    "jedis, SCAN 0 MATCH {*}:*, '[0, [{c}:1]]'",
+    "jedis, SCAN 0 MATCH, -ERR syntax",
+    "jedis, KEYS {b}:*, []",
+    "redis-py, SCAN 0 MATCH {b}:*, '[0, []]'"
+  })
+  void redirectsOnlyAScanOfJedisForASlotThatHasLeft(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME " + libraryName, "SET {c}:1 x");
+    server.topology.setOwnership(
+        SlotOwnership.createInitial(SlotSet.ofRange(0, 8191).ranges())
+            .assignSlots(SlotSet.ofRange(0, 3999), 1, new GroupId(1)));
+
+    assertThat(client.call(command)).startsWith(expectedPrefix);
   }
 
   /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */

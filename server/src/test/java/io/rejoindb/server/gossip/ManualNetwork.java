@@ -55,6 +55,9 @@ final class ManualNetwork {
     final GossipAgent agent;
     OwnStatus status = OwnStatus.NONE;
 
+    /** Messages between replicas with different values are dropped. */
+    int partitionId;
+
     private Replica(MemberAddress self, MemberDirectory directory) {
       topology = new Topology(layout, self.name(), self.address(), directory);
       agent = new GossipAgent(topology, this, new SplittableRandom(1), () -> status);
@@ -71,12 +74,12 @@ final class ManualNetwork {
           Duration.ZERO,
           () -> {
             Replica target = replicas.get(new MemberAddress(name, address));
-            if (target == null) {
+            if (target == null || target.partitionId != partitionId) {
               onFinished.accept(null);
               return;
             }
-            Link outbound = new Link();
-            outbound.remote = new Link();
+            Link outbound = new Link(this);
+            outbound.remote = new Link(target);
             outbound.remote.remote = outbound;
             target.topology.recordInboundPeer(topology.getSelf());
             target.agent.acceptLink(outbound.remote);
@@ -90,6 +93,11 @@ final class ManualNetwork {
     private BiConsumer<GossipLink, GossipMessage> receiver;
     private Link remote;
     private boolean isClosed;
+    private final Replica owner;
+
+    Link(Replica owner) {
+      this.owner = owner;
+    }
 
     @Override
     public void setReceiver(BiConsumer<GossipLink, GossipMessage> newReceiver) {
@@ -108,7 +116,9 @@ final class ManualNetwork {
 
     @Override
     public void send(GossipMessage message) {
-      scheduleTask(Duration.ZERO, () -> remote.receiver.accept(remote, message));
+      if (owner.partitionId == remote.owner.partitionId) {
+        scheduleTask(Duration.ZERO, () -> remote.receiver.accept(remote, message));
+      }
     }
 
     @Override
