@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the members of other groups to which a volume of the recovered group may be attached: those
@@ -47,15 +48,52 @@ final class DonorWait {
                 .formatted(StatusText.formatNames(awaited), group));
   }
 
+  /**
+   * Returns the wait for a process in {@code views} that refuses its volume and offers it to no
+   * group. The volume may be a corrupt one of the recovered group, which only its owner can
+   * restore.
+   */
+  Optional<String> findUnofferedVolume(List<GroupView> views) {
+    return views.stream()
+        .flatMap(view ->
+            view.observations().stream()
+                .map(Observation::status)
+                .filter(Objects::nonNull)
+                .filter(this::hasUnofferedVolume)
+                .map(status -> describeUnofferedVolume(view, status)))
+        .findFirst();
+  }
+
+  private boolean hasUnofferedVolume(ProcessStatus status) {
+    return status.state() == ProcessStatus.State.REFUSED
+        && !lostMembers.contains(status.name())
+        && streamOffers(status).findAny().isEmpty();
+  }
+
+  private String describeUnofferedVolume(GroupView view, ProcessStatus status) {
+    return "the volume that %s refuses and does not offer (%s), which may have the best log of group %s; start its owner on it, or %s to recover without it"
+        .formatted(
+            status.name(),
+            status.detail(),
+            group,
+            view.layout().isWitness(status.name())
+                ? "stop " + status.name()
+                : "pass --group %s --lost-member %s".formatted(group, status.name()));
+  }
+
+  private static Stream<VolumeOffer> streamOffers(ProcessStatus status) {
+    return status.cores().stream()
+        .map(core -> core.status().report().offer())
+        .filter(Objects::nonNull);
+  }
+
   private boolean isAwaited(GroupView view, Observation observation) {
     ProcessStatus status = observation.status();
     if (status == null || status.state() == ProcessStatus.State.STOPPING) {
       return true;
     }
     List<VolumeOffer> offers =
-        status.cores().stream()
-            .map(core -> core.status().report().offer())
-            .filter(Objects::nonNull)
+        streamOffers(status)
             .filter(offer -> view.layout().parseGroup(offer.owner()).equals(Optional.of(group)))
             .toList();
     boolean isStarting =

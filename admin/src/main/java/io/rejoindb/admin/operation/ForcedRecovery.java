@@ -140,6 +140,8 @@ public final class ForcedRecovery {
               .findAwaitedLog()
               .or(() -> Optional.ofNullable(bestHolder).flatMap(check::findAwaitedRecovery))
               .or(() -> awaitedDonors)
+              .or(() -> donorWait.findUnofferedVolume(otherGroups))
+              .or(() -> donorWait.findUnofferedVolume(List.of(view)))
               .or(() ->
                   check
                       .findRestorableLogHolder(bestHolder)

@@ -8,6 +8,8 @@ import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.Problem;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.GroupId;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,6 +141,43 @@ class ForcedRecoveryTest {
 
     assertNotForced("orders-1-1 to show the attached volume");
     assertThat(recoverGroup("orders-1-1")).contains("serves a new history");
+  }
+
+  @Test
+  void waitsForARefusedVolumeThatIsNotOffered() throws IOException {
+    FakeProcess donor = restartGroupBesideAnother();
+    donor.state = ProcessStatus.State.REFUSED;
+    donor.detail = "the volume belongs to member orders-0-2";
+
+    assertNotForced("orders-1-1 refuses and does not offer (" + donor.detail + ")");
+    assertThat(recoverGroup("orders-1-1")).contains("serves a new history");
+  }
+
+  @Test
+  void waitsForARefusedVolumeOfAWitness() {
+    MemberName name = new MemberName("orders-witness-0");
+    ProcessStatus status =
+        new ProcessStatus(
+            name, ProcessStatus.State.REFUSED, "", List.of(), null, null, null, null, null, null);
+    GroupView view =
+        new GroupView(
+            GROUP,
+            cluster.client.observeGroup(GROUP).layout(),
+            List.of(Observation.ofStatus(getMember(0).address, status)));
+
+    assertThat(new DonorWait(GROUP, Set.of()).findUnofferedVolume(List.of(view)).orElseThrow())
+        .endsWith("or stop orders-witness-0 to recover without it");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"orders-0-2, true", "orders-1-2, false"})
+  void doesNotWaitForAVerifiedOfferOrAnOfferToAnotherGroup(String owner, boolean isVerified)
+      throws IOException {
+    FakeProcess donor = restartGroupBesideAnother();
+    donor.state = ProcessStatus.State.REFUSED;
+    donor.offer = new VolumeOffer(new MemberName(owner), isVerified);
+
+    assertThat(recoverGroup()).contains("serves a new history");
   }
 
   @Test

@@ -58,6 +58,10 @@ final class DonorOffer implements ImageProvider {
     try (LocalDisk disk = LocalDisk.lock(directory)) {
       this.log = OfferedLog.read(disk, StorageOptions.DEFAULT);
     }
+    if (log.state().history() == null) {
+      // An offer of the empty log would hide a set-aside one from force-recover.
+      throw new IOException("the volume belongs to no history; its data may be set aside");
+    }
   }
 
   VolumeOwner getOwner() {

@@ -256,6 +256,25 @@ class ServerProcessTest {
   }
 
   @Test
+  void doesNotOfferAVolumeWhoseOnlyLogIsSetAside() throws Exception {
+    createCluster(1, 3, 0).initialize();
+    cluster.awaitGroup(ServerProcessTest::hasNoLag);
+    cluster.abortAll();
+    Path volume = cluster.getVolume("t-0-0");
+    try (var files = Files.walk(volume)) {
+      Files.writeString(
+          files.filter(file -> file.endsWith("CURRENT")).findFirst().orElseThrow(), "corrupt");
+    }
+    Run owner = cluster.start("t-0-0");
+    owner.awaitEvent(LifecycleEvent.GENERATION_OPENED);
+    owner.stop();
+
+    Run donor = cluster.start("t-0-1", volume, null);
+
+    assertThat(donor.awaitEvent(LifecycleEvent.LOG_NOT_OFFERED)).contains("no history");
+  }
+
+  @Test
   void acceptsDeclareLostForAMemberOnARefusedVolume() throws Exception {
     createCluster(1, 3, 0).initialize();
     cluster.abortAll();
