@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -231,6 +232,47 @@ class RecoverySourceTest {
     assertThat(subject.stores.current.entries).hasSize(isRestored ? flushedIndex : 0);
     assertThat(subject.readFrom(flushedIndex + 1))
         .isEqualTo(isRestored ? entries.subList(flushedIndex - 30, 3) : List.of());
+  }
+
+  @Test
+  @ExpectedToFail(value = "only an empty volume is restored", withExceptions = AssertionError.class)
+  void restoresTheLogAfterAnInterruptedRebuild() throws IOException {
+    reopenWithoutStore();
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+    List<GenerationId> generations = subject.volume.getState().generations();
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+    assertThat(subject.volume.getState().generations()).doesNotContainAnyElementsOf(generations);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the newest segment is read past a corrupt batch",
+      withExceptions = AssertionError.class)
+  void restoresAStoreThatEndsAfterACorruptBatchOfAnOlderSegment() throws IOException {
+    List<LogEntry> entries = createEntries(1, 31, 60, 100);
+    subject.volume.appendEntries(entries.subList(0, 1));
+    // Replacing a suffix starts a segment, whose first batch is entry 31.
+    subject.volume.appendEntries(entries.subList(0, 1));
+    Path segment = listSegments("data-1/log").getLast();
+    subject.volume.applyEntries(entries.subList(0, 1));
+    subject.stores.current.requestFlush();
+    List<LogEntry> unflushedEntries = entries.subList(1, entries.size());
+    for (LogEntry entry : unflushedEntries) {
+      subject.volume.appendEntries(List.of(entry));
+    }
+    flipBit(segment, 40);
+    subject.volume.setCorruptDataAside(false);
+    subject.reopen();
+
+    subject.volume.restoreLog();
+    subject.reopen();
+
+    assertThat(subject.readFrom(32)).isEqualTo(unflushedEntries);
   }
 
   private void reopenWithoutStore() throws IOException {
