@@ -43,11 +43,7 @@ class DiskFullTest extends ServingFixture {
   @ValueSource(booleans = {false, true})
   void applyingResumesOnceThereIsRoom(boolean isRestarted) throws IOException {
     try (TestReplica replica = new TestReplica(volume)) {
-      Path filler = volume.resolve("filler");
-      assertThatThrownBy(() -> Files.write(filler, new byte[VOLUME_BYTES]))
-          .hasMessageContaining("No space left");
-      replica.catchUpWith(leader);
-      assertThat(replica.failures.poll()).isInstanceOf(DiskFullException.class);
+      Path filler = fillVolumeAndFailApply(replica);
       assertThatThrownBy(() -> replica.store.checkpoint("copy"))
           .isInstanceOf(DiskFullException.class);
       assertThat(replica.store.getFlushedIndex()).isEqualTo(LogIndex.ZERO);
@@ -75,11 +71,7 @@ class DiskFullTest extends ServingFixture {
   @Test
   void repeatedCheckpointsDoNotKeepTheStoreFromResuming() throws IOException {
     try (TestReplica replica = new TestReplica(volume)) {
-      Path filler = volume.resolve("filler");
-      assertThatThrownBy(() -> Files.write(filler, new byte[VOLUME_BYTES]))
-          .hasMessageContaining("No space left");
-      replica.catchUpWith(leader);
-      assertThat(replica.failures.poll()).isInstanceOf(DiskFullException.class);
+      Path filler = fillVolumeAndFailApply(replica);
       assertThat(tryCheckpoint(replica)).isFalse();
       Files.delete(filler);
 
@@ -108,5 +100,15 @@ class DiskFullTest extends ServingFixture {
 
   private static boolean runCommand(String... command) throws Exception {
     return new ProcessBuilder(command).start().waitFor() == 0;
+  }
+
+  /** Returns the file that fills the volume. */
+  private Path fillVolumeAndFailApply(TestReplica replica) {
+    Path filler = volume.resolve("filler");
+    assertThatThrownBy(() -> Files.write(filler, new byte[VOLUME_BYTES]))
+        .hasMessageContaining("No space left");
+    replica.catchUpWith(leader);
+    assertThat(replica.failures.poll()).isInstanceOf(DiskFullException.class);
+    return filler;
   }
 }

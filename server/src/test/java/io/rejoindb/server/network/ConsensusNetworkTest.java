@@ -147,11 +147,7 @@ class ConsensusNetworkTest {
   /** The record is removed after the peer's lookup, and before the process's first check. */
   @Test
   void reportsARemovedRecordAlthoughTheProcessNeverReachedItself() throws Exception {
-    TestCore core = startNamedHost("t-0-0", Map.of("t-0-1.test", LOOPBACK)).attachCore(0);
-    TestCore peer =
-        startNamedHost("t-0-1", Map.of("t-0-0.test", LOOPBACK, "t-0-1.test", LOOPBACK))
-            .attachCore(0);
-    connectCores(peer, core);
+    TestCore core = connectCoreWithoutOwnRecord();
 
     await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
   }
@@ -159,15 +155,20 @@ class ConsensusNetworkTest {
   /** A leader that cannot resolve its own name either would hand over to a reachable member. */
   @Test
   void isNeverReachableIfOnlyItsPeersResolveItsName() throws Exception {
+    TestCore core = connectCoreWithoutOwnRecord();
+
+    await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
+
+    assertThat(core.wasReachable).isFalse();
+  }
+
+  private TestCore connectCoreWithoutOwnRecord() throws Exception {
     TestCore core = startNamedHost("t-0-0", Map.of("t-0-1.test", LOOPBACK)).attachCore(0);
     TestCore peer =
         startNamedHost("t-0-1", Map.of("t-0-0.test", LOOPBACK, "t-0-1.test", LOOPBACK))
             .attachCore(0);
     connectCores(peer, core);
-
-    await().atMost(30, SECONDS).until(() -> core.reachability == Reachability.UNREACHABLE);
-
-    assertThat(core.wasReachable).isFalse();
+    return core;
   }
 
   /** As without hairpin routing, the name leads only the peer to the process. */
