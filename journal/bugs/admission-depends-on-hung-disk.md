@@ -14,6 +14,8 @@ This only delays a proposal that rule 2 allows. The conditions of a recovery are
 
 - Letting the recovery promote the learner, or replace the unheard witness, was rejected: the mutants `RECOVERY_PROMOTES_LEARNER` and `UNHEARD_WITNESS_BECOMES_PLACEHOLDER` give wrong answers.
 - The first version never displaced a twin, because planning a displacement already started the wait for the next. The side effects of a step now follow its append.
+- It also probed when only a promotion in the same entry could restore the quorum. A witness is sent only what a majority of the current data voters holds, so writes stopped for as long as two disks hung.
+  A second reader found that, and `PROMOTE_LEARNER_BESIDE_TWO_HUNG_VOTERS` shows it. Such an entry is appended without a probe.
 
 **Cost.** Such a membership takes one more commit and up to one heartbeat. In the original case, writes resume 6.7 s after the restart, which includes the storage timeout and the witness delay.
 If the witness hangs, pauses or stops between the empty entry and the promotion, the group still waits for it (rule 7).

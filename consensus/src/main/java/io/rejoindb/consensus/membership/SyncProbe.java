@@ -59,9 +59,13 @@ final class SyncProbe {
     expiryTime = timers.now() + timers.getTiming().electionTimeout();
   }
 
-  /** A recovery may go without all witnesses, so each needs a spare voter in {@code next}. */
+  /**
+   * A recovery may go without all witnesses, so each needs a spare voter in {@code next}. If only
+   * the promotions in {@code next} restore a quorum, a witness might never be sent the empty entry.
+   */
   private boolean needsProbe(Membership next) {
     return log.getCommitIndex().isAtLeast(followers.getLatestMembership().index())
+        && Quorum.isReached(followers.getMembership(), followers::canAcknowledge)
         && Quorum.countSpareVoters(next, _ -> true)
             < Quorum.countSpareVoters(followers.getMembership(), _ -> true)
         && Quorum.countSpareVoters(next, followers::canAcknowledge)

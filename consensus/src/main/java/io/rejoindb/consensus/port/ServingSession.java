@@ -6,7 +6,7 @@ import io.rejoindb.consensus.model.Term;
 
 /**
  * An unbroken period in which a leader accepts requests. Its proposals get consecutive log
- * positions apart from membership entries, and if one is not applied then no later one is.
+ * positions apart from the leader's own entries, and if one is not applied then no later one is.
  *
  * @param number distinguishes the sessions of one core
  * @param startIndex the last entry before the session, which is committed. A host that computes

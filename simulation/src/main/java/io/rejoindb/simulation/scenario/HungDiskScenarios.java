@@ -73,6 +73,20 @@ final class HungDiskScenarios {
     script.setDisksHung("C", false);
   }
 
+  /** The learner E catches up after the demotions of C and D, whose disks hang, became due. */
+  static void promoteLearnerBesideTwoHungVoters(Script script) {
+    script.cutPower("E");
+    script.requireRole("E", Role.ABSENT);
+    script.dropEntriesTo("E");
+    script.restart("E");
+    script.requireRole("E", Role.LEARNER);
+    script.setDisksHung("CD", true);
+    script.check("no write commits without E", !script.tryWrite());
+    script.heal();
+    script.requireWrite();
+    script.setDisksHung("CD", false);
+  }
+
   /** The leader's disk hangs with an entry that only it has, and all its followers restart. */
   static void restartFollowersOfHungLeader(Script script) {
     hangLeaderWithLongestLog(script);

@@ -104,6 +104,8 @@ public enum Scenario {
       3, 1, Witness.UNTRUSTED, HungDiskScenarios::exceedAbsenceTimeoutBeforeWitnessStalls),
   RETURN_WITNESS_BEFORE_VOTER_STALLS(
       3, 1, Witness.UNTRUSTED, HungDiskScenarios::returnWitnessBeforeVoterStalls),
+  PROMOTE_LEARNER_BESIDE_TWO_HUNG_VOTERS(
+      5, 1, Witness.UNTRUSTED, HungDiskScenarios::promoteLearnerBesideTwoHungVoters),
   RESTART_FOLLOWERS_OF_HUNG_LEADER(5, 1, HungDiskScenarios::restartFollowersOfHungLeader),
   DECLARE_HUNG_LEADER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungLeaderLost),
   RESTART_TWO_DURING_SNAPSHOT(5, 1, Witness.UNTRUSTED, HungDiskScenarios::restartTwoDuringSnapshot),

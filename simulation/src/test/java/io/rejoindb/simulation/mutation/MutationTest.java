@@ -71,6 +71,7 @@ class MutationTest {
     "RESTART_FOURTH_VOTER_BEFORE_WITNESS_STALLS, consensus.membership.SyncProbe, !needsProbe(next), true",
     "EXCEED_ABSENCE_TIMEOUT_BEFORE_WITNESS_STALLS, consensus.membership.SyncProbe, !needsProbe(next), true",
     "RETURN_WITNESS_BEFORE_VOTER_STALLS, consensus.membership.SyncProbe, !needsProbe(next), true",
+    "PROMOTE_LEARNER_BESIDE_TWO_HUNG_VOTERS, consensus.membership.SyncProbe, 'Quorum.isReached(followers.getMembership(), followers::canAcknowledge)', true",
     "RESTART_FOLLOWERS_OF_HUNG_LEADER, consensus.recovery.Evidence, kind == MemberKind.DATA &&, false &&",
     "HANG_ALL_FOLLOWERS, consensus.leader.StalledQuorum, membership.countSeats(this::hasWorkingProcess) >= Quorum.getSize(membership), true",
     "RESTART_TWO_DURING_SNAPSHOT, consensus.replication.Progress, && !needsSnapshot;, ;",
