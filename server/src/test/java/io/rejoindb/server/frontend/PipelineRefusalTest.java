@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -314,10 +315,12 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SET a 0", "GET a"})
-  void ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns(String firstCommand)
-      throws IOException {
-    redirectIoredisWriteAndAcquireSlot();
+  @CsvSource({"SET a 0, 0", "GET a, 0", "SET a 0, 300", "GET a, 300"})
+  void ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns(String firstCommand, int pauseMillis)
+      throws Exception {
+    redirectIoredisWriteToOtherGroup();
+    Thread.sleep(pauseMillis);
+    acquireAllSlots();
 
     assertThat(listCodes(client.callAll(firstCommand, "INCR a", "INCR b")))
         .containsExactly("-ASK", "-ASK", "1");
@@ -456,10 +459,14 @@ class PipelineRefusalTest extends FrontendTestBase {
     assumeTrue(System.nanoTime() - startNanos < Duration.ofMillis(80).toNanos());
   }
 
-  private void redirectIoredisWriteAndAcquireSlot() throws IOException {
+  private void redirectIoredisWriteToOtherGroup() throws IOException {
     startLeader();
     client.callAll(IOREDIS_HANDSHAKE.toArray(String[]::new));
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
+  }
+
+  private void redirectIoredisWriteAndAcquireSlot() throws IOException {
+    redirectIoredisWriteToOtherGroup();
     acquireAllSlots();
   }
 
