@@ -7,6 +7,11 @@ After one by log it advised `--lost-member`, which lost 900 of 1,200 acknowledge
 
 **Cause.** A member adopts the leader's history before it has the data. The tool and `Volume.restoreLog` both required a volume without a history.
 
-**Open.**
+**Fix.** Both also accept a volume of the same history whose log ends before the set-aside one. The member must still know no leader, and afterwards matches no membership.
 
-**Test.** `RecoverySourceTest.restoresTheLogAfterAnInterruptedRebuild`, expected to fail.
+**Cost.** The copy replaces the partly rebuilt data.
+
+**What remains.** Data that a running member sets aside while it has a leader is not recorded as restorable. An installed snapshot ends the record, even if it is earlier than the set-aside log. Both are from reading.
+
+**Tests.** `RecoverySourceTest.restoresTheLogAfterAnInterruptedRebuild` and `RecoveryOperationsTest.restoresTheLaterSetAsideLogOfAMemberWhoseRebuildWasInterrupted`.
+`RecoverySourceTest.doesNotRestoreTheLogOverAnEqualOrLaterOne` replaces a test that required the bug.

@@ -30,7 +30,7 @@ It was set aside with its log, even a whole one, and `force-recover` then found 
 **Failed attempt.** `OpenData.open` rebuilt the store whenever the log was intact from index 1. That also changed healthy groups, where a volume that fails at its start must match no membership (P5):
 a copy whose files are from different moments can look the same, and its log may lack acknowledged entries.
 
-**Fix.** The start sets the data aside as before, and `corrupt-log` records that the log starts at index 1. If that log is the only or a later one, `force-recover` sends `restore-log` to the member, which must still be empty.
+**Fix.** The start sets the data aside as before, and `corrupt-log` records that the log starts at index 1. If that log is the only or a later one, `force-recover` sends `restore-log` to the member, which must be empty or [behind that log](interrupted-rebuild-blocks-restore.md).
 It copies the log beside an empty store, and switches to it with the history but without the generations, as if it had copied a donor's log. `set-aside-N` stays. If the log is missing or corrupt, the member withdraws it, and step 3 applies.
 
 **Cost.** One administrator action, and free space for the copy.

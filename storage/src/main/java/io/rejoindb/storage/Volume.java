@@ -560,14 +560,14 @@ public final class Volume implements ImageProvider, Closeable {
   }
 
   /**
-   * Atomically replaces empty data by a copy of a restorable {@link CorruptLog}, if there is one.
-   * The volume gets the log's history but no generation, so it still matches no membership. Only
-   * {@link #close} may follow.
+   * Atomically replaces the data by a copy of a later, restorable {@link CorruptLog}, if any. The
+   * volume gets the log's history but no generation, so it still matches no membership. Only {@link
+   * #close} may follow.
    */
   public void restoreLog() throws IOException {
     CorruptLog log = readCorruptLog();
     History history = log == null ? null : log.restorableHistory();
-    if (log == null || history == null || getState().history() != null) {
+    if (log == null || history == null || !isBehind(log)) {
       return;
     }
     discardImage();
@@ -583,6 +583,16 @@ public final class Volume implements ImageProvider, Closeable {
     if (isCopied) {
       root.switchToStagedData(getState().withoutData().withHistory(history));
     }
+  }
+
+  /** A rebuild adopts the leader's history before it has the entries of {@code log}. */
+  private boolean isBehind(CorruptLog log) {
+    History history = getState().history();
+    LogPosition last = log.lastPosition();
+    return history == null
+        || (history.equals(log.restorableHistory())
+            && last != null
+            && last.isAfter(data.log().getRange().getLastPosition()));
   }
 
   /** A store that has applied nothing is not rebuilt, so that corruption cannot cause a loop. */

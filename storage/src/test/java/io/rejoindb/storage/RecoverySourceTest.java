@@ -183,16 +183,20 @@ class RecoverySourceTest {
     assertThat(directory.resolve("data-3")).doesNotExist();
   }
 
-  @Test
-  void doesNotRestoreTheLogAfterALeaderHasReplicatedToTheVolume() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, 30", "1, 31", "2, 1"})
+  void doesNotRestoreTheLogOverAnEqualOrLaterOne(int term, int lastIndex) throws IOException {
     reopenWithoutStore();
     subject.joinHistory();
-    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+    List<LogEntry> entries = createEntries(term, 1, lastIndex, 100);
+    subject.volume.appendEntries(entries);
+    List<GenerationId> generations = subject.volume.getState().generations();
 
     subject.volume.restoreLog();
     subject.reopen();
 
-    assertThat(subject.readFrom(1)).hasSize(1);
+    assertThat(subject.readFrom(1)).isEqualTo(entries);
+    assertThat(subject.volume.getState().generations()).containsAll(generations);
   }
 
   @ParameterizedTest
@@ -235,7 +239,6 @@ class RecoverySourceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only an empty volume is restored", withExceptions = AssertionError.class)
   void restoresTheLogAfterAnInterruptedRebuild() throws IOException {
     reopenWithoutStore();
     subject.joinHistory();

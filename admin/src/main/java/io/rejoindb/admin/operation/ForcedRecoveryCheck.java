@@ -92,21 +92,19 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
   }
 
   /**
-   * Returns an unnamed empty member that can restore a later log than that of {@code source}.
+   * Returns an unnamed member that can restore a later log than its own and that of {@code source}.
    *
    * @param source null if no member has a log
    */
   Optional<GroupView.Responder> findRestorableLogHolder(GroupView.@Nullable Responder source) {
     return view.getResponders().stream()
-        .filter(responder ->
-            !lostMembers.contains(responder.name()) && responder.report().history() == null)
+        .filter(responder -> !lostMembers.contains(responder.name()))
         .filter(responder -> {
           ProcessStatus.SetAsideLog log = findCorruptLog(responder);
           return log != null
               && log.restorable()
-              && (source == null
-                  || (hasSameHistory(log, source)
-                      && !describeLaterCorruptLog(responder, source).isEmpty()));
+              && (responder.report().history() == null || isLaterLog(log, responder))
+              && (source == null || isLaterLog(log, source));
         })
         .findFirst();
   }
@@ -161,6 +159,13 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
 
   private static ProcessStatus.@Nullable SetAsideLog findCorruptLog(GroupView.Responder responder) {
     return Objects.requireNonNull(responder.observation().status()).corruptLog();
+  }
+
+  private static boolean isLaterLog(ProcessStatus.SetAsideLog log, GroupView.Responder holder) {
+    LogPosition last = log.lastPosition();
+    return last != null
+        && hasSameHistory(log, holder)
+        && last.isAfter(holder.report().lastPosition());
   }
 
   private static boolean hasSameHistory(ProcessStatus.SetAsideLog log, GroupView.Responder source) {

@@ -118,7 +118,7 @@ public sealed interface AdminAction {
   }
 
   /**
-   * Makes an empty replica copy the log that it has set aside. The core only accepts or rejects it,
+   * Makes a replica copy a later log that it has set aside. The core only accepts or rejects it,
    * and the process then reopens its volume.
    */
   record RestoreLog() implements AdminAction {
@@ -127,10 +127,9 @@ public sealed interface AdminAction {
       Report report = replica.getStatus().report();
       return report.kind() == MemberKind.DATA
               && report.representsMember()
-              && report.history() == null
               && report.leader() == null
           ? RequestResult.accept("copying the set-aside log")
-          : RequestResult.reject("this member is not an empty replica of a group without a leader");
+          : RequestResult.reject("this member is not a replica of a group without a leader");
     }
   }
 

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -238,6 +239,25 @@ class RecoveryOperationsTest {
 
     source.membership = readmitted;
     assertThat(recovery.recoverGroups(List.of(GROUP), Duration.ofSeconds(30), _ -> {})).hasSize(1);
+  }
+
+  @Test
+  void restoresTheLaterSetAsideLogOfAMemberWhoseRebuildWasInterrupted() {
+    var member = cluster.getProcess("orders-0-1");
+    var position =
+        cluster.client.observeGroup(GROUP).getResponders().getFirst().report().lastPosition();
+    member.corruptLog = new SetAsideLog(member.history.id(), position, true);
+    assertThat(findRestorableLogHolder()).isEmpty();
+
+    cluster.getProcesses(GROUP).forEach(process -> process.lastIndex--);
+    assertThat(findRestorableLogHolder()).contains(member.name);
+  }
+
+  private Optional<MemberName> findRestorableLogHolder() {
+    GroupView view = cluster.client.observeGroup(GROUP);
+    return new ForcedRecoveryCheck(view, Set.of())
+        .findRestorableLogHolder(view.getResponders().getFirst())
+        .map(GroupView.Responder::name);
   }
 
   private void rebuildStores(GroupId group, MoveFormat logFormat) {

@@ -22,7 +22,7 @@ interface Member extends MetricSources {
       setDataAside();
     }
 
-    /** Replaces empty data by a restorable set-aside log. Only {@link #close} follows. */
+    /** Replaces the data by a later, restorable set-aside log. Only {@link #close} follows. */
     default void restoreLog() throws IOException {}
   }
 

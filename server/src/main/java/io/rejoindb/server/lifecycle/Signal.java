@@ -11,7 +11,7 @@ sealed interface Signal {
   /** Set the volume's data aside, and rejoin under a new generation. */
   record Rebuild(LifecycleEvent cause, String detail) implements Signal {}
 
-  /** Replace empty data by the set-aside log, and open the volume again. */
+  /** Replace the data by a later set-aside log, and open the volume again. */
   record RestoreLog() implements Signal {}
 
   /** Close the volume, and open it again after a pause in which space may be freed. */
