@@ -67,13 +67,14 @@ These tests were then made stricter. The rows are their author's.
 | `ConnectionHistory` | The second interval of 1 s needs a server that has paused. No close in 45,658 seeds needed it. | The closes that prevent holes |
 | `Operator` | Nothing. In those seeds it emptied 53 volumes of related histories, all beyond the fault bound. | It may do so within the bound, where an abandoned history rightly stops a recovery. |
 
-A further second reader read those rows, and the other edits from e0523b76 to 722223d0.
+A further second reader read those rows, and the other edits from e0523b76 to d40fc5bf.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |
 | The table above | | Each edit matches its row, and is as strict as e0523b76 or stricter. The runs that it cites were not repeated. `ConnectionHistory` counts a pause at any earlier time of the process. |
 | `REMOVE_VOTERS_LOCALLY`, `CUT_OFF_WITNESS_WITH_ZOMBIE` | They drop only appends with a membership, so that the [empty entry](bugs/admission-depends-on-hung-disk.md) before it arrives | As strict. The same members miss the membership, and in a run both mutants still gave wrong answers. |
 | `PipelineRefusalTest`: three tests of ioredis | They expect [`ASK` on the same connection](bugs/ioredis-reorders-when-connection-ends.md) instead of `MOVED`. A write to another slot is now executed. | As strict on order: that write was stopped only because the library dropped replies at its reconnection. Stricter on the close after 2 s. The case with a pause of 300 ms was lost, and is back. |
+| `RecoverySourceTest.doesNotRestoreTheLogOverAnEqualOrLaterOne` | It replaces a test that forbade the restore over a prefix of the set-aside log, which was [the bug](bugs/interrupted-rebuild-blocks-restore.md) | As strict. It covers an equal log, a longer one and a later term, and compares entries and generations. The former case must now restore every entry. |
 | `LastSurvivorTest` | An expected failure became a passing test, which first waits until the group is eligible | Stricter |
 | `SlotMoveFaultsTest`, `PointInTimeRestoreTest`, `RoutingTest`, `ClientTlsTest`, `CacheBypassingNameServiceTest`, `ConsensusNetworkTest`, `ThreadedReplicaStorageTest`, `RecoverySourceTest`, the tests of `admin`, `BackgroundLoad` | New cases and extracted methods | As strict: the same workloads and assertions |
 | `FaultyDisk`, `ManualNetwork`, `SlotOwnerTest`, `ReturnedGroupTest`, `MutationTest` | New faults and mutants. Two expected failures accept only an assertion error. | Stricter |
