@@ -10,8 +10,10 @@ import java.util.Map;
  * can make a slot seem orphaned or duplicated.
  *
  * @param inTransit released by one group, and not yet acquired by the group that imports them
+ * @param disputed refused by their only owner; only its leader reports that, not its ownership
  */
-public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTransit) {
+public record SlotCoverage(
+    SlotSet orphaned, SlotSet duplicated, SlotSet inTransit, SlotSet disputed) {
   public static SlotCoverage compute(Map<GroupId, SlotOwnership> ownershipByGroup) {
     BitSet owned = new BitSet();
     SlotSet duplicated = SlotSet.EMPTY;
@@ -31,7 +33,10 @@ public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTrans
       }
     }
     return new SlotCoverage(
-        SlotSet.ALL.subtract(SlotSet.ofBits(owned)).subtract(inTransit), duplicated, inTransit);
+        SlotSet.ALL.subtract(SlotSet.ofBits(owned)).subtract(inTransit),
+        duplicated,
+        inTransit,
+        SlotSet.EMPTY);
   }
 
   /**
@@ -53,10 +58,10 @@ public record SlotCoverage(SlotSet orphaned, SlotSet duplicated, SlotSet inTrans
   }
 
   public SlotSet getInexactSlots() {
-    return orphaned.union(duplicated).union(inTransit);
+    return orphaned.union(duplicated).union(inTransit).union(disputed);
   }
 
   public boolean isExact() {
-    return orphaned.isEmpty() && duplicated.isEmpty() && inTransit.isEmpty();
+    return getInexactSlots().isEmpty();
   }
 }

@@ -28,22 +28,25 @@ public final class SlotClaims {
 
   /** Returns the problems that last for several rounds, or nothing if a group has no leader. */
   public static Optional<SlotCoverage> checkCoverage(AdminClient client) {
-    SlotCoverage lasting = new SlotCoverage(SlotSet.ALL, SlotSet.ALL, SlotSet.EMPTY);
+    SlotCoverage lasting = new SlotCoverage(SlotSet.ALL, SlotSet.ALL, SlotSet.EMPTY, SlotSet.ALL);
     for (int round = 0; round < MAX_ROUND_COUNT && !lasting.isExact(); round++) {
       Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
+      SlotSet disputed = SlotSet.EMPTY;
       for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
         Optional<SlotOwnership> ownership = view.findCurrentOwnership();
         if (ownership.isEmpty()) {
           return Optional.empty();
         }
         ownershipByGroup.put(view.group(), ownership.get());
+        disputed = disputed.union(view.getDisputedSlots());
       }
       SlotCoverage current = SlotCoverage.compute(ownershipByGroup);
       lasting =
           new SlotCoverage(
               lasting.orphaned().intersect(current.orphaned()),
               lasting.duplicated().intersect(current.duplicated()),
-              SlotSet.EMPTY);
+              SlotSet.EMPTY,
+              lasting.disputed().intersect(disputed).subtract(current.duplicated()));
     }
     return Optional.of(lasting);
   }
@@ -69,7 +72,11 @@ public final class SlotClaims {
         + (coverage.duplicated().isEmpty()
             ? ""
             : "%nSlots %s are claimed by SEVERAL groups. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."
-                .formatted(coverage.duplicated()));
+                .formatted(coverage.duplicated()))
+        + (coverage.disputed().isEmpty()
+            ? ""
+            : "%nSlots %s are DISPUTED: their owner refuses them, because another group may have newer rows. Follow the advice of status."
+                .formatted(coverage.disputed()));
   }
 
   /** Sends {@code claim} to the leader of {@code group}, unless a lost group might yet serve. */

@@ -26,6 +26,7 @@ public record Problem(
   public enum Kind {
     UNAVAILABLE,
     UNKNOWN,
+    DISPUTED_SLOTS,
     NO_SPARE_VOTER,
     UNACQUIRED_SLOTS,
     FAILING_REQUESTS,

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 
 /**
  * Compares the slots that each group has released with those of the other groups, and finds the
- * retired groups.
+ * disputed slots and the retired groups.
  */
 final class ReleaseAnalysis {
   private ReleaseAnalysis() {}
@@ -29,6 +29,7 @@ final class ReleaseAnalysis {
         ownership.moves().stream()
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
             .forEach(move -> checkRelease(source, move, ownershipByGroup, problems)));
+    views.forEach(view -> checkDisputes(view, ownershipByGroup, problems));
     views.stream()
         .filter(ReleaseAnalysis::isRetired)
         .forEach(view ->
@@ -79,6 +80,60 @@ final class ReleaseAnalysis {
               "It keeps rows of slots %s, which their owner may never have received. claim-slots --group %s --resolve-disputes deletes them."
                   .formatted(retained, source)));
     }
+  }
+
+  /** Also removes the advice to delete retained rows that may be the newest of a disputed slot. */
+  private static void checkDisputes(
+      GroupView view, Map<GroupId, SlotOwnership> ownershipByGroup, List<Problem> problems) {
+    SlotSet disputed = view.getDisputedSlots();
+    if (disputed.isEmpty()) {
+      return;
+    }
+    SlotSet ownedElsewhere = SlotSet.EMPTY;
+    SlotSet claimable = SlotSet.EMPTY;
+    List<String> claimCommands = new ArrayList<>();
+    for (Map.Entry<GroupId, SlotOwnership> entry : ownershipByGroup.entrySet()) {
+      GroupId other = entry.getKey();
+      if (other.equals(view.group())) {
+        continue;
+      }
+      ownedElsewhere = ownedElsewhere.union(entry.getValue().getOwnedSlots());
+      SlotSet released = getReleasedSlots(entry.getValue()).intersect(disputed);
+      if (!released.isEmpty()) {
+        problems.removeIf(problem ->
+            problem.kind() == Problem.Kind.RETAINED_ROWS && problem.groups().contains(other));
+        claimable = claimable.union(released);
+        claimCommands.add("claim-slots --group %s --orphaned-slots %s".formatted(other, released));
+      }
+    }
+    // A resolution applies to the whole group, and so deletes its copy of these slots too.
+    SlotOwnership own = view.getOwnership();
+    SlotSet duplicated = own.getOwnedSlots().union(getReleasedSlots(own)).intersect(ownedElsewhere);
+    String advice;
+    if (!duplicated.isEmpty()) {
+      advice =
+          "It has a copy of slots %s, which another group owns. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."
+              .formatted(duplicated);
+    } else if (claimable.containsAll(disputed)) {
+      advice =
+          "To serve those rows and delete this group's, run claim-slots --group %s --resolve-disputes, and then %s."
+              .formatted(view.group(), String.join(" and ", claimCommands));
+    } else {
+      advice = "Run status for all groups once each has a leader and their moves have ended.";
+    }
+    problems.add(
+        createProblem(
+            Problem.Kind.DISPUTED_SLOTS,
+            view.group(),
+            "It refuses slots %s, because another group may have newer rows. %s"
+                .formatted(disputed, advice)));
+  }
+
+  private static SlotSet getReleasedSlots(SlotOwnership ownership) {
+    return ownership.moves().stream()
+        .filter(move -> move.step() == SlotMove.Step.RELEASED)
+        .map(SlotMove::slots)
+        .reduce(SlotSet.EMPTY, SlotSet::union);
   }
 
   private static Problem createProblem(Problem.Kind kind, GroupId group, String reason) {

@@ -358,6 +358,26 @@ class SlotOperationsTest {
   }
 
   @Test
+  void coverageCheckFailsForSlotsThatTheirOnlyOwnerRefuses() {
+    disputeReleasedSlots();
+
+    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
+        .hasMessageContaining("0-9 are DISPUTED");
+  }
+
+  @Test
+  void statusAdvisesClaimingTheRetainedRowsOfDisputedSlots() {
+    disputeReleasedSlots();
+
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::reason)
+        .singleElement()
+        .asString()
+        .endsWith(
+            "--group 1 --resolve-disputes, and then claim-slots --group 0 --orphaned-slots 0-9.");
+  }
+
+  @Test
   void claimsScatteredSlotsInPartsThatFitInAnHttpRequest() {
     SlotSet scattered = createScatteredSlots();
     List<SlotSet> parts = new ArrayList<>();
@@ -376,7 +396,8 @@ class SlotOperationsTest {
   void statusReportsAGroupThatAnInterruptedRemovalHasRetired() {
     emptyTarget();
     cluster.getProcess("orders-1-0").slots =
-        new SlotsReport(TARGET, true, SlotOwnership.createInitial(List.of()), List.of(), true);
+        new SlotsReport(
+            TARGET, true, SlotOwnership.createInitial(List.of()), List.of(), true, null);
 
     assertThat(cluster.client.getStatus().problems())
         .extracting(Problem::kind)
@@ -407,6 +428,14 @@ class SlotOperationsTest {
         SlotOwnership.createInitial(cluster.config.getLayout().getInitialSlots(TARGET));
     cluster.getProcess("orders-1-0").slots =
         new SlotsReport(TARGET, true, ownership.assignSlots(SLOTS, epoch, null), List.of());
+  }
+
+  private void disputeReleasedSlots() {
+    SlotOwnership released = source.slots.ownership().assignSlots(SLOTS, 1, TARGET);
+    setSourceOwnership(released.withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
+    setTargetEpoch(SlotAssignment.startGeneration(1, 1));
+    FakeProcess target = cluster.getProcess("orders-1-0");
+    target.slots = new SlotsReport(TARGET, true, target.slots.ownership(), List.of(), false, SLOTS);
   }
 
   private void emptyTarget() {

@@ -101,6 +101,12 @@ public final class SlotMover {
     return current != null && current.context.isRetired;
   }
 
+  /** Returns the slots that this leader refuses because another group may have newer rows. */
+  public SlotSet getDisputedSlots() {
+    MoveSession current = session;
+    return current == null ? SlotSet.EMPTY : current.context.writer.getDisputedSlots();
+  }
+
   /** See {@link MovePort#raiseGroupIdLimit}. */
   public void raiseGroupIdLimit(int limit) {
     port.raiseGroupIdLimit(limit);

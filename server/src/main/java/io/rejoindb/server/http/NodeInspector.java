@@ -95,7 +95,12 @@ final class NodeInspector {
             && session != null
             && mover.hasCurrentOwnership(session);
     return new SlotsReport(
-        group, isLeader, records.getOwnership(), progress, mover != null && mover.isRetired());
+        group,
+        isLeader,
+        records.getOwnership(),
+        progress,
+        mover != null && mover.isRetired(),
+        mover != null && isLeader ? mover.getDisputedSlots() : null);
   }
 
   private ProcessConfiguration getConfiguration() {
