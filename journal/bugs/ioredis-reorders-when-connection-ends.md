@@ -21,7 +21,8 @@ Until all resends of a slot have arrived, its later commands get `ASK` too. A cl
 That hit 4 to 10 batches in 14 moves, and 7 on ad7e6fde. The server sees only the order of arrival. A lost connection still reorders too.
 
 **Cost.** A stopped command takes a second round trip. That lasts until no resend of its slot is in transit, and the counts per slot are outside the memory budget.
-ioredis does not handle the failure of its `ASKING`. If the connection breaks within that round trip, Node.js reports an unhandled rejection, which by default ends the process. A mock server showed that; no run on a cluster did.
+ioredis does not handle the failure of its `ASKING`. If the connection breaks in that time, Node.js reports an unhandled rejection, which by default ends the process.
+On a busy slot, that time is seconds, and [a leader's kill showed it on a cluster](ioredis-ask-chain-ends-process.md).
 
 **Test.** The tests of `PipelineRefusalTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
 in moves and leader transfers, with and without TLS.

@@ -349,6 +349,23 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Each request that arrives before a pending resend becomes a pending resend",
+      withExceptions = AssertionError.class)
+  void selfRedirectionOfIoredisEndsUnderContinuousRequests() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    List<String> replies = client.callAll("INCR a");
+
+    int resendCount = 0;
+    for (; resendCount < 10 && replies.getFirst().startsWith("-ASK"); resendCount++) {
+      replies = client.callAll("INCR a", "ASKING", "INCR a");
+    }
+
+    // The last new request must be executed, and after every resend.
+    assertThat(replies.getFirst()).isEqualTo(String.valueOf(resendCount + 1));
+  }
+
+  @Test
   void heldWriteOfIoredisDoesNotPassAPendingResend() throws Exception {
     redirectIoredisWriteAndAcquireSlot();
     server.replica.stopServing(ProposalCallback::onOutcomeUnknown);
