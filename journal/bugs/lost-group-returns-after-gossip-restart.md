@@ -7,7 +7,7 @@
 **Cause.** Only the claimant's leader published the claim, and the others kept it only in memory.
 
 **Fix.** Every replica saves the ranges that a group owns after skipping a lost group in the file `slot-claims`. While that group has no view, gossip passes them on, and `DisputeMonitor` takes them as hints.
-A view replaces them, and an entry without ranges replaces an older one. A cluster in which no lost group was skipped has no such file or message.
+A view replaces them [unless it is older](old-view-erases-stored-claims.md), and an entry without ranges replaces an older one. A cluster in which no lost group was skipped has no such file or message.
 Saving whole views was rejected: their addresses and leaders would override the configured ones after a cold start.
 
 **Cost.** One file, and one gossip message in peer protocol 3. The hint of a claimant that is lost in turn now survives a cold start, so the returned group needs `--resolve-disputes --lost-group`.

@@ -235,11 +235,13 @@ public final class GossipAgent implements OutsideWatermarks {
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
     List<SlotClaim> claims = topology.getOwnClaims();
+    // After a rollback, only a version above that of the stored claims replaces them.
+    long highestVersion = topology.getHighestVersion(topology.getOwnGroup());
     if (known == null
+        || known.version() < highestVersion
         || !known.claims().equals(claims)
         || !known.hasContents(status.term(), topology.getSelf(), members)) {
-      long version =
-          GroupView.computeNextVersion(known == null ? 0 : known.version(), status.term());
+      long version = GroupView.computeNextVersion(highestVersion, status.term());
       int id = random.nextInt(1, Integer.MAX_VALUE);
       flood.mergeView(
           new GroupView(

@@ -7,9 +7,9 @@ import java.util.List;
 
 /**
  * The ranges of {@code group} that a lost group may own too. Every replica stores them, so that a
- * lost group that returns learns of them while {@code group} has no view.
+ * lost group that returns learns of them while {@code group} has no view or an older one.
  *
- * @param version at least that of the view which had {@code claims}
+ * @param version that of the latest view which had {@code claims}
  * @param claims empty once the group has no such range left, which replaces older copies
  */
 public record StoredClaims(GroupId group, long version, List<SlotClaim> claims) {

@@ -395,24 +395,34 @@ public final class Topology {
     return true;
   }
 
-  /** A view replaces the stored claims whatever its version, which falls after a rollback. */
+  /** Stores the claims of {@code view} unless it is outdated, and returns whether they changed. */
   private boolean updateStoredClaims(GroupView view) {
     StoredClaims current = storedClaimsByGroup.get(view.group());
     List<SlotClaim> published = StoredClaims.extractClaims(view);
-    if (published.equals(current == null ? List.of() : current.claims())) {
+    if (current == null ? published.isEmpty() : isNewerThanView(current)) {
       return false;
     }
-    long version =
-        current == null ? view.version() : Math.max(view.version(), current.version() + 1);
-    storedClaimsByGroup.put(view.group(), new StoredClaims(view.group(), version, published));
-    return true;
+    storedClaimsByGroup.put(
+        view.group(), new StoredClaims(view.group(), view.version(), published));
+    return current == null || !published.equals(current.claims());
   }
 
-  /** Stores {@code entry} if it is newer and its group has no view, and returns whether it did. */
+  /** Returns whether the group of {@code entry} has no view, or one with a lower version. */
+  boolean isNewerThanView(StoredClaims entry) {
+    GroupView view = findView(entry.group());
+    return view == null || view.version() < entry.version();
+  }
+
+  /** Returns the highest version of the view and the stored claims of {@code group}, or else 0. */
+  long getHighestVersion(GroupId group) {
+    GroupView view = findView(group);
+    StoredClaims entry = storedClaimsByGroup.get(group);
+    return Math.max(view == null ? 0 : view.version(), entry == null ? 0 : entry.version());
+  }
+
+  /** Stores {@code entry} if it has its group's highest version, and returns whether it did. */
   boolean mergeStoredClaims(StoredClaims entry) {
-    StoredClaims current = storedClaimsByGroup.get(entry.group());
-    if (findView(entry.group()) != null
-        || (current != null && entry.version() <= current.version())) {
+    if (entry.version() <= getHighestVersion(entry.group())) {
       return false;
     }
     storedClaimsByGroup.put(entry.group(), entry);
@@ -424,12 +434,12 @@ public final class Topology {
     return List.copyOf(storedClaimsByGroup.values());
   }
 
-  /** Returns the ranges that each group owns by its view, or by its stored claims without one. */
+  /** Returns the ranges that each group owns by its view, and by newer stored claims. */
   public List<SlotClaim> listOwnerHints() {
     // The views are read last, so that a concurrent merge cannot hide a group from both passes.
     List<SlotClaim> hints = new ArrayList<>();
     for (StoredClaims entry : storedClaimsByGroup.values()) {
-      if (findView(entry.group()) == null) {
+      if (isNewerThanView(entry)) {
         hints.addAll(entry.claims());
       }
     }

@@ -159,7 +159,7 @@ final class ViewFlood {
   private void sendStoredClaims(GossipLink link, RemoteState remote) {
     while (!remote.pendingClaims.isEmpty() && link.isWritable()) {
       StoredClaims entry = remote.pendingClaims.pollFirstEntry().getValue();
-      if (link.acceptsStoredClaims() && topology.findView(entry.group()) == null) {
+      if (link.acceptsStoredClaims() && topology.isNewerThanView(entry)) {
         link.send(new Claims(entry));
       }
     }

@@ -10,6 +10,8 @@ import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,6 +79,33 @@ class StoredClaimsTest {
   }
 
   @Test
+  void viewFromBeforeTheClaimNeitherReplacesNorHidesIt() {
+    cluster.startAll();
+    GroupView oldView = createView(1, List.of());
+    cluster.getMembers().forEach(member -> member.topology.mergeView(oldView));
+
+    cluster.getMember(VOLUME_OWNER).gossip.readVolume(disk);
+    waitForHints(List.of(CLAIM));
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+    topology.mergeView(createView(2, List.of()));
+
+    assertThat(topology.listStoredClaims()).isEqualTo(StoredClaimsFile.readEntries(disk));
+    assertThat(topology.listOwnerHints()).containsExactly(CLAIM);
+  }
+
+  @Test
+  void storesTheVersionOfTheLatestViewWithTheSameClaims() {
+    cluster.startAll();
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+
+    topology.mergeView(createView(1, List.of(CLAIM)));
+    topology.mergeView(createView(3, List.of(CLAIM)));
+
+    assertThat(topology.listStoredClaims())
+        .containsExactly(new StoredClaims(CLAIM.owner(), 3, List.of(CLAIM)));
+  }
+
+  @Test
   void laterEntryWithoutClaimsReplacesAnOutdatedOne() {
     StoredClaims outdated = StoredClaimsFile.readEntries(disk).getFirst();
     cluster.startAll();
@@ -99,6 +128,11 @@ class StoredClaimsTest {
     Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
     await().until(() -> topology.findView(new GroupId(2)) != null);
     assertThat(topology.listOwnerHints()).isEmpty();
+  }
+
+  private GroupView createView(long version, List<SlotClaim> claims) {
+    MemberAddress leader = cluster.getMember(CLAIMANT).topology.getSelf();
+    return new GroupView(CLAIM.owner(), version, 1, Term.ZERO, leader, List.of(leader), claims);
   }
 
   private void startMembers() {
