@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code force-recover} waits for, and when {@code status} advises it. */
 class ForcedRecoveryTest {
@@ -155,18 +157,37 @@ class ForcedRecoveryTest {
 
   @Test
   void waitsForARefusedVolumeOfAWitness() {
+    assertThat(findWaitForRefusingWitness("").orElseThrow())
+        .endsWith("or stop orders-witness-0 to recover without it");
+  }
+
+  @Test
+  @ExpectedToFail("The status has no field for the owner of a refused volume")
+  void doesNotWaitForAVolumeThatBelongsToAWitness() {
+    assertThat(findWaitForRefusingWitness("the volume belongs to witness orders-witness-1"))
+        .isEmpty();
+  }
+
+  private Optional<String> findWaitForRefusingWitness(String detail) {
     MemberName name = new MemberName("orders-witness-0");
     ProcessStatus status =
         new ProcessStatus(
-            name, ProcessStatus.State.REFUSED, "", List.of(), null, null, null, null, null, null);
+            name,
+            ProcessStatus.State.REFUSED,
+            detail,
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     GroupView view =
         new GroupView(
             GROUP,
             cluster.client.observeGroup(GROUP).layout(),
             List.of(Observation.ofStatus(getMember(0).address, status)));
-
-    assertThat(new DonorWait(GROUP, Set.of()).findUnofferedVolume(List.of(view)).orElseThrow())
-        .endsWith("or stop orders-witness-0 to recover without it");
+    return new DonorWait(GROUP, Set.of()).findUnofferedVolume(List.of(view));
   }
 
   @ParameterizedTest
