@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 has claimed slots of the lost group 1, and every process has restarted since. */
 class StoredClaimsTest {
@@ -28,6 +29,9 @@ class StoredClaimsTest {
           new SlotRange(6000, 6009),
           new GroupId(0),
           SlotAssignment.startGeneration(SlotAssignment.computeAdoptionEpoch(0), 0));
+  private static final SlotOwnership OWNERSHIP =
+      SlotOwnership.createInitial(List.of())
+          .assignSlots(new SlotSet(List.of(CLAIM.slots())), CLAIM.epoch(), null);
   private static final String CLAIMANT = "orders-0-0";
   private static final String RETURNED_MEMBER = "orders-1-0";
   private static final String VOLUME_OWNER = "orders-2-0";
@@ -43,12 +47,7 @@ class StoredClaimsTest {
     cluster.startAll();
     cluster.getMember(VOLUME_OWNER).gossip.attachVolume(disk, Runnable::run);
     cluster.getMember(CLAIMANT).startLeading(2, 1);
-    cluster
-        .getMember(CLAIMANT)
-        .gossip
-        .onOwnershipChanged(
-            SlotOwnership.createInitial(List.of())
-                .assignSlots(new SlotSet(List.of(CLAIM.slots())), CLAIM.epoch(), null));
+    cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(OWNERSHIP);
     waitForHints(List.of(CLAIM));
     cluster.close();
     cluster = new GossipCluster(3);
@@ -128,6 +127,38 @@ class StoredClaimsTest {
     Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
     await().until(() -> topology.findView(new GroupId(2)) != null);
     assertThat(topology.listOwnerHints()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The view has only the claims that the leader has applied",
+      withExceptions = AssertionError.class)
+  void leaderKeepsTheClaimWhileItReplaysItsLog() {
+    startMembers();
+
+    cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(SlotOwnership.createInitial(List.of()));
+
+    assertFirstViewKeepsClaim();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The view of an unconfirmed group has no claims",
+      withExceptions = AssertionError.class)
+  void leaderKeepsTheClaimWhileItNeedsConfirmation() {
+    startMembers();
+
+    cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(OWNERSHIP.withNeedsConfirmation(true));
+
+    assertFirstViewKeepsClaim();
+  }
+
+  private void assertFirstViewKeepsClaim() {
+    waitForHints(List.of(CLAIM));
+    cluster.getMember(CLAIMANT).startLeading(3, 1);
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+    await().until(() -> topology.findView(CLAIM.owner()) != null);
+    assertThat(topology.listOwnerHints()).containsExactly(CLAIM);
   }
 
   private GroupView createView(long version, List<SlotClaim> claims) {

@@ -1,0 +1,12 @@
+# A restarted claimant withdraws its claims while it replays its log
+
+**Found by** an independent test of the stored claims.
+
+**How it shows.** Group 0 took 50,000 writes, claimed slots of the stopped group 1, and overwrote a key. Group 1 returned and refused the slots. Then all of group 0 was killed and restarted.
+In 3 of 3 runs, group 1 briefly served the slots. It returned the old value, and acknowledged writes that `--resolve-disputes` deleted.
+
+**Cause.** `GossipAgent.publishView` runs as soon as the core serves, with the applied ownership. During the replay that lacks the claim. The view has the highest version, so it replaces the former view and the stored claims.
+
+**Open.** Gossip has no signal for the end of the replay. Keep a lost group stopped.
+
+**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`, expected to fail.
