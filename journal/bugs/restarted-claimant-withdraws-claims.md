@@ -7,6 +7,9 @@ In 3 of 3 runs, group 1 briefly served the slots. It returned the old value, and
 
 **Cause.** `GossipAgent.publishView` runs as soon as the core serves, with the applied ownership. During the replay that lacks the claim. The view has the highest version, so it replaces the former view and the stored claims.
 
-**Open.** Gossip has no signal for the end of the replay. Keep a lost group stopped.
+**Fix.** Until the leader has applied the entries of all earlier leaders, its view also has the group's stored claims. The view is not delayed, and that of a group without stored claims is unchanged.
+A leader can repeat only the claims that it has read from its volume or received by gossip.
 
-**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`, expected to fail.
+**Cost.** A claim that a rollback has lost is withdrawn up to 1 s after the replay.
+
+**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`.

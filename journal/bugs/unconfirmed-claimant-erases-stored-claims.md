@@ -7,6 +7,8 @@ In 3 of 3 runs, it returned the old value, and acknowledged a write that `--reso
 
 **Cause.** `Topology.setOwnership` yields no claims while the group needs confirmation. That view has the highest version, so every replica takes it as a withdrawal.
 
-**Open.** Keep a lost group stopped.
+**Fix.** The view of an unconfirmed group repeats its stored claims, as [during a replay](restarted-claimant-withdraws-claims.md). The recovered log is not used, because it may have ranges that the group has since released.
 
-**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItNeedsConfirmation`, expected to fail.
+**Cost.** A claim that the recovery has lost is withdrawn only by the confirmation.
+
+**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItNeedsConfirmation`.

@@ -138,6 +138,13 @@ public final class RecordService {
     return mover;
   }
 
+  /** Returns {@link SlotMover#hasCurrentOwnership} for the serving session, or else false. */
+  public boolean hasCurrentOwnership() {
+    SlotMover current = mover;
+    ServingSession session = requests.findSession();
+    return current != null && session != null && current.hasCurrentOwnership(session);
+  }
+
   /** Returns roughly the space that {@code slots} take. The caller holds a snapshot. */
   public long estimateBytes(SlotSet slots) {
     RocksStateStore current = requireNonNull(store);

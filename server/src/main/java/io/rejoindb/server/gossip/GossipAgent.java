@@ -234,7 +234,7 @@ public final class GossipAgent implements OutsideWatermarks {
             .flatMap(this::findMemberAddress)
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
-    List<SlotClaim> claims = topology.getOwnClaims();
+    List<SlotClaim> claims = topology.listClaimsToPublish();
     // After a rollback, only a version above that of the stored claims replaces them.
     long highestVersion = topology.getHighestVersion(topology.getOwnGroup());
     if (known == null

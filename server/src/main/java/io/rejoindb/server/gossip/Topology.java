@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Topology {
 
   private volatile SlotOwnership ownership;
   private volatile List<SlotClaim> ownClaims = List.of();
+  private volatile BooleanSupplier hasCurrentOwnership = () -> true;
 
   /** Null after a claim has changed. Written under this object's lock. */
   private volatile @Nullable SlotMap slotMap;
@@ -155,8 +157,22 @@ public final class Topology {
     return ownClaims;
   }
 
+  /** Sets the check of whether this leader has applied the entries of all earlier leaders. */
+  public void setCurrentOwnershipCheck(BooleanSupplier check) {
+    hasCurrentOwnership = check;
+  }
+
+  /** Includes the group's stored claims until the applied ownership is current and confirmed. */
+  synchronized List<SlotClaim> listClaimsToPublish() {
+    StoredClaims stored = storedClaimsByGroup.get(ownGroup);
+    if (stored == null || (hasCurrentOwnership.getAsBoolean() && !ownership.needsConfirmation())) {
+      return ownClaims;
+    }
+    return Stream.concat(ownClaims.stream(), stored.claims().stream()).distinct().toList();
+  }
+
   /** Takes the ownership that this replica has applied. Any thread may call it. */
-  public void setOwnership(SlotOwnership applied) {
+  public synchronized void setOwnership(SlotOwnership applied) {
     ownership = applied;
     List<SlotClaim> claims =
         applied.assignments().stream()

@@ -8,7 +8,6 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.moves.SlotMover;
@@ -88,12 +87,7 @@ final class NodeInspector {
           .getCopiedBytes()
           .forEach((id, byteCount) -> progress.add(new SlotsReport.Progress(id, byteCount)));
     }
-    ServingSession session = records.getRequestService().findSession();
-    boolean isLeader =
-        node.getView(group).isServing()
-            && mover != null
-            && session != null
-            && mover.hasCurrentOwnership(session);
+    boolean isLeader = node.getView(group).isServing() && records.hasCurrentOwnership();
     return new SlotsReport(
         group,
         isLeader,

@@ -107,6 +107,7 @@ final class DataMember implements Member {
     topology =
         new Topology(
             node.getConfig().getLayout(), node.getName(), node.getAddress(), node.getAddressBook());
+    topology.setCurrentOwnershipCheck(records::hasCurrentOwnership);
     spreadCache = new LeaderSpreadCache(topology);
     gossip =
         new Gossip(

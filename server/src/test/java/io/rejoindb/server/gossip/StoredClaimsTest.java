@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 has claimed slots of the lost group 1, and every process has restarted since. */
 class StoredClaimsTest {
@@ -130,27 +129,26 @@ class StoredClaimsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The view has only the claims that the leader has applied",
-      withExceptions = AssertionError.class)
   void leaderKeepsTheClaimWhileItReplaysItsLog() {
     startMembers();
 
     cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(SlotOwnership.createInitial(List.of()));
+    cluster.getMember(CLAIMANT).topology.setCurrentOwnershipCheck(() -> false);
 
     assertFirstViewKeepsClaim();
+    cluster.getMember(CLAIMANT).topology.setCurrentOwnershipCheck(() -> true);
+    waitForHints(List.of());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The view of an unconfirmed group has no claims",
-      withExceptions = AssertionError.class)
   void leaderKeepsTheClaimWhileItNeedsConfirmation() {
     startMembers();
 
     cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(OWNERSHIP.withNeedsConfirmation(true));
 
     assertFirstViewKeepsClaim();
+    cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(SlotOwnership.createInitial(List.of()));
+    waitForHints(List.of());
   }
 
   private void assertFirstViewKeepsClaim() {
