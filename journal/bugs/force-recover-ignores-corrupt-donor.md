@@ -10,9 +10,16 @@ If the owner had already set the corrupt data aside, the donor offered the new, 
 
 **Fix.** The command waits for every process that refuses its volume and offers it to no group, and names it. A volume without a history is not offered.
 
-**Cost.** The status has no field for the owner of such a volume, and its identity may be unreadable. So a refused volume of any other group or cluster also
-makes the command wait, until its member is named with `--lost-member` or its witness is stopped.
+**Three further cases** were found by reading this fix.
 
-**Limits**, from reading. The command does not wait for a stopped witness. It does not see the set-aside log of a misplaced volume that has since joined a history again.
+| The best log was | Fix |
+| --- | --- |
+| On a volume that was attached to a stopped witness | The command waits for the witnesses of all groups. `--lost-member` accepts their names. |
+| Set aside on a misplaced volume, whose rebuild had adopted the history and was then interrupted | The donor's status reports that log in `foreign_volume`. The command waits unless the offered log or the source's is as late. |
+| Offered by a donor that the command saw, but the forcing member did not, after a withdrawal or behind a partition | The request lists the offered logs, and those of members without a seat. The member rejects it while it may lack their entries. |
 
-**Tests.** `waitsForARefusedVolumeThatIsNotOffered` and `waitsForARefusedVolumeOfAWitness` in `admin`'s `ForcedRecoveryTest`; `ServerProcessTest.doesNotOfferAVolumeWhoseOnlyLogIsSetAside`.
+**Cost.** A witness that cannot be started must be named. So must a process whose volume has an unreadable identity, and a donor whose set-aside log has an unknown end.
+The last two fixes need this build on the donor and the forcing member. An earlier build reports no owner either, so the command waits for any volume that it refuses and does not offer.
+
+**Tests.** `waitsForARefusedVolumeThatIsNotOffered`, `waitsForARefusedVolumeOfAWitness`, `waitsForAStoppedWitness`, `waitsForASetAsideLogOnADonorIfItMayBeTheLatest`
+and `requiresTheLaterLogOfAMemberWithoutASeat` in `admin`'s `ForcedRecoveryTest`; `DonatedRecoverySourceTest`; `ServerProcessTest.doesNotOfferAVolumeWhoseOnlyLogIsSetAside`.

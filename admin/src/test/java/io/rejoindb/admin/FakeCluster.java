@@ -248,7 +248,8 @@ public final class FakeCluster implements ProcessGateway {
                 process.usage,
                 process.configuration,
                 process.slots,
-                process.corruptLog));
+                process.corruptLog,
+                process.foreignVolume));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

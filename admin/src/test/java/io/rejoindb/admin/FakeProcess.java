@@ -1,5 +1,6 @@
 package io.rejoindb.admin;
 
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentTraffic;
@@ -49,6 +50,7 @@ public final class FakeProcess {
   public MemberName heardLeader;
   public ProcessStatus.SnapshotCopy snapshotCopy;
   public ProcessStatus.SetAsideLog corruptLog;
+  public ForeignVolume foreignVolume;
   public Membership membership;
   public Term term = new Term(1);
   public long lastIndex;

@@ -44,7 +44,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
       names = "--lost-member",
       paramLabel = "NAME",
       description =
-          "Do not wait for this member, whose volume is gone for good or corrupt, or which is in another group and has no volume of this one. Repeatable.")
+          "Do not wait for this member, whose volume is gone for good or corrupt, or which is a witness or in another group, and has no volume of this group. Repeatable.")
   List<MemberName> lostMembers = new ArrayList<>();
 
   @Option(

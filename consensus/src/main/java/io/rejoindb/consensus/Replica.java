@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -177,7 +178,12 @@ public final class Replica {
    * most up-to-date log among a connected majority that has no leader.
    */
   public RequestResult forceRecover() {
-    return runRequest(data -> data.coordinator.forceRecover());
+    return forceRecover(List.of());
+  }
+
+  /** As {@link #forceRecover()}, but rejected while one of {@code requiredLogs} may be later. */
+  public RequestResult forceRecover(List<RequiredLog> requiredLogs) {
+    return runRequest(data -> data.coordinator.forceRecover(requiredLogs));
   }
 
   /** Returns the watermark of {@link #getStatus}, without building the rest of that status. */

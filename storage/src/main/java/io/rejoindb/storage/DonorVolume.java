@@ -14,6 +14,7 @@ import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data replica's volume, opened read-only by a process that does not own it: to offer its log to
@@ -54,6 +55,11 @@ public final class DonorVolume implements ImageProvider {
     AppliedState applied = stores.verify(disk, directory.findStorePath());
     DataDirectory.alignLog(log, applied, identity.state());
     return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
+  }
+
+  /** Returns null unless the data on {@code disk} has replaced corrupt data. */
+  public static @Nullable CorruptLog readCorruptLog(Disk disk) throws IOException {
+    return CorruptLog.readRecord(disk, readIdentity(disk));
   }
 
   static Identity readIdentity(Disk disk) throws IOException {

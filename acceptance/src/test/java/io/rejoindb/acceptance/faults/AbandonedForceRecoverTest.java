@@ -75,7 +75,7 @@ class AbandonedForceRecoverTest {
     cluster.start(running);
     Stream<String> lostMemberOptions =
         crashed.stream()
-            .filter(name -> !running.contains(name) && !layout.isWitness(name))
+            .filter(name -> !running.contains(name))
             .map(name -> "--lost-member=" + name);
     Stream<String> command =
         Stream.of(

@@ -1,21 +1,27 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.VolumeOffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the members of other groups to which a volume of the recovered group may be attached: those
- * that do not show another volume.
+ * Finds the witnesses, and the members of other groups, to which a volume of the recovered group is
+ * or may be attached.
  */
 final class DonorWait {
   private static final Set<ProcessStatus.State> STARTING_STATES =
@@ -24,22 +30,25 @@ final class DonorWait {
           ProcessStatus.State.WAITING_FOR_LOCK,
           ProcessStatus.State.WAITING_FOR_PORT);
 
+  private final ClusterId cluster;
   private final GroupId group;
   private final Set<MemberName> lostMembers;
 
-  DonorWait(GroupId group, Set<MemberName> lostMembers) {
+  DonorWait(ClusterId cluster, GroupId group, Set<MemberName> lostMembers) {
+    this.cluster = cluster;
     this.group = group;
     this.lostMembers = lostMembers;
   }
 
   /** Returns the wait that results from one round of answers. */
-  Optional<String> findAwaitedDonors(List<GroupView> otherGroups) {
+  Optional<String> findAwaitedDonors(List<GroupView> views) {
     List<MemberName> awaited =
-        otherGroups.stream()
+        views.stream()
             .flatMap(view ->
-                view.streamPossibleLogHolders().filter(observation -> isAwaited(view, observation)))
+                streamPossibleDonors(view).filter(observation -> isAwaited(view, observation)))
             .map(Observation::name)
             .filter(name -> !lostMembers.contains(name))
+            .distinct()
             .toList();
     return awaited.isEmpty()
         ? Optional.empty()
@@ -48,37 +57,84 @@ final class DonorWait {
                 .formatted(StatusText.formatNames(awaited), group));
   }
 
+  /** {@link ForcedRecoveryCheck} waits for the data members of the recovered group. */
+  private Stream<Observation> streamPossibleDonors(GroupView view) {
+    return Stream.concat(
+        view.group().equals(group) ? Stream.empty() : view.streamPossibleLogHolders(),
+        view.layout().getWitnesses(view.group()).stream().map(view::getObservation));
+  }
+
   /**
-   * Returns the wait for a process in {@code views} that refuses its volume and offers it to no
-   * group. The volume may be a corrupt one of the recovered group, which only its owner can
-   * restore.
+   * Returns the wait for a refused volume in {@code views} with a log that may be the best one, but
+   * is not offered. Only the volume's owner can restore a corrupt or set-aside log.
+   *
+   * @param source null if no member has a log
    */
-  Optional<String> findUnofferedVolume(List<GroupView> views) {
-    return views.stream()
-        .flatMap(view ->
-            view.observations().stream()
-                .map(Observation::status)
-                .filter(Objects::nonNull)
-                .filter(this::hasUnofferedVolume)
-                .map(status -> describeUnofferedVolume(view, status)))
+  Optional<String> findUnofferedLog(List<GroupView> views, GroupView.@Nullable Responder source) {
+    return streamRefusingProcesses(views)
+        .flatMap(status ->
+            describeUnofferedLog(status, source).stream()
+                .map(description ->
+                    "%s (%s), which may have the best log of group %s; start its owner on it, or pass --group %3$s --lost-member %s to recover without it"
+                        .formatted(description, status.detail(), group, status.name())))
         .findFirst();
   }
 
-  private boolean hasUnofferedVolume(ProcessStatus status) {
-    return status.state() == ProcessStatus.State.REFUSED
-        && !lostMembers.contains(status.name())
-        && streamOffers(status).findAny().isEmpty();
+  /** Returns the logs that donors offer to the group. Earlier builds do not report them. */
+  Stream<RequiredLog> streamOfferedLogs(List<GroupView> views) {
+    return streamRefusingProcesses(views)
+        .flatMap(status ->
+            findLogs(status).stream()
+                .map(logs -> new RequiredLog(status.name(), logs.history(), logs.lastPosition())))
+        .distinct();
   }
 
-  private String describeUnofferedVolume(GroupView view, ProcessStatus status) {
-    return "the volume that %s refuses and does not offer (%s), which may have the best log of group %s; start its owner on it, or %s to recover without it"
-        .formatted(
-            status.name(),
-            status.detail(),
-            group,
-            view.layout().isWitness(status.name())
-                ? "stop " + status.name()
-                : "pass --group %s --lost-member %s".formatted(group, status.name()));
+  /** Returns the unnamed processes whose refused volume may belong to the recovered group. */
+  private Stream<ProcessStatus> streamRefusingProcesses(List<GroupView> views) {
+    return views.stream()
+        .flatMap(view -> view.observations().stream())
+        .map(Observation::status)
+        .filter(Objects::nonNull)
+        .filter(status -> status.state() == ProcessStatus.State.REFUSED)
+        .filter(status -> !lostMembers.contains(status.name()))
+        .filter(status -> mayBelongToGroup(status.foreignVolume()));
+  }
+
+  private boolean mayBelongToGroup(@Nullable ForeignVolume volume) {
+    return volume == null || (cluster.equals(volume.cluster()) && group.equals(volume.group()));
+  }
+
+  private static Optional<String> describeUnofferedLog(
+      ProcessStatus status, GroupView.@Nullable Responder source) {
+    if (streamOffers(status).findAny().isEmpty()) {
+      return Optional.of("the volume that " + status.name() + " refuses and does not offer");
+    }
+    return findLogs(status)
+        .filter(logs -> mayHaveLaterCorruptLog(logs, source))
+        .map(_ -> "the volume with set-aside data that " + status.name() + " refuses");
+  }
+
+  private static boolean mayHaveLaterCorruptLog(
+      ForeignVolume.Logs logs, GroupView.@Nullable Responder source) {
+    ProcessStatus.SetAsideLog log = logs.corruptLog();
+    return log != null
+        && logs.history().ancestors().stream().noneMatch(id -> id.equals(log.historyId()))
+        && !isCoveredBy(log, logs.history(), logs.lastPosition())
+        && (source == null
+            || !isCoveredBy(log, source.report().history(), source.report().lastPosition()));
+  }
+
+  private static boolean isCoveredBy(
+      ProcessStatus.SetAsideLog log, @Nullable History history, LogPosition position) {
+    LogPosition last = log.lastPosition();
+    return history != null
+        && history.id().equals(log.historyId())
+        && last != null
+        && !last.isAfter(position);
+  }
+
+  private static Optional<ForeignVolume.Logs> findLogs(ProcessStatus status) {
+    return Optional.ofNullable(status.foreignVolume()).map(ForeignVolume::logs);
   }
 
   private static Stream<VolumeOffer> streamOffers(ProcessStatus status) {

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** {@code force-recover} (protocol rule 5): starts a new history from the best surviving log. */
 public final class ForcedRecovery {
@@ -39,11 +41,11 @@ public final class ForcedRecovery {
   /**
    * Creates the operation.
    *
-   * @param lostMembers data members whose logs it does not wait for
-   * @throws AdminException for a name that is not a data member's
+   * @param lostMembers data members and witnesses whose volumes it does not wait for
+   * @throws AdminException for a name that is neither
    */
   public ForcedRecovery(AdminClient client, Set<MemberName> lostMembers) {
-    lostMembers.forEach(client::getGroupOf);
+    var _ = client.getGroupsOf(lostMembers);
     this.client = client;
     this.lostMembers = Set.copyOf(lostMembers);
   }
@@ -102,14 +104,12 @@ public final class ForcedRecovery {
   }
 
   private String recoverGroup(GroupId group, List<GroupId> groups, Poller poller) {
-    DonorWait donorWait = new DonorWait(group, lostMembers);
+    DonorWait donorWait = new DonorWait(client.getConfig().getClusterId(), group, lostMembers);
     Set<MemberName> addedMembers = new TreeSet<>();
     AcceptedRequest accepted = null;
     while (true) {
       List<GroupView> otherGroups = client.observeOtherGroups(group);
       addedMembers.addAll(client.fetchAddedMembers(otherGroups));
-
-      Optional<String> awaitedDonors = donorWait.findAwaitedDonors(otherGroups);
       GroupView view = client.observeGroup(group, List.copyOf(addedMembers));
       if (addedMembers.addAll(client.fetchAddedMembers(List.of(view)))) {
         continue;
@@ -135,13 +135,13 @@ public final class ForcedRecovery {
             : "Group " + group + " is available; nothing was changed.";
       }
       GroupView.Responder bestHolder = listLogHolders(view).isEmpty() ? null : findBestLog(view);
+      List<GroupView> views = Stream.concat(otherGroups.stream(), Stream.of(view)).toList();
       Optional<String> awaited =
           check
               .findAwaitedLog()
               .or(() -> Optional.ofNullable(bestHolder).flatMap(check::findAwaitedRecovery))
-              .or(() -> awaitedDonors)
-              .or(() -> donorWait.findUnofferedVolume(otherGroups))
-              .or(() -> donorWait.findUnofferedVolume(List.of(view)))
+              .or(() -> donorWait.findAwaitedDonors(views))
+              .or(() -> donorWait.findUnofferedLog(views, bestHolder))
               .or(() ->
                   check
                       .findRestorableLogHolder(bestHolder)
@@ -160,12 +160,16 @@ public final class ForcedRecovery {
         continue;
       }
       RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
+      // The recipient may not reach their holders, and an offer may be withdrawn meanwhile.
+      List<RequiredLog> requiredLogs =
+          Stream.concat(donorWait.streamOfferedLogs(views), streamSeatlessLogs(view, source))
+              .toList();
       RequestResult result =
           client.send(
               recipient.observation(),
               group,
               new AdminAction.ForceRecover(
-                  /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true));
+                  /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true, requiredLogs));
       if (result.accepted()) {
         accepted =
             new AcceptedRequest(
@@ -227,6 +231,17 @@ public final class ForcedRecovery {
   private static boolean hasSeatInOwnLog(GroupView.Responder responder) {
     MembershipEntry entry = responder.core().membership();
     return entry != null && entry.membership().findSeat(responder.name()) != null;
+  }
+
+  /** Returns the logs in the history of {@code source} that {@link #findBestLog} skips. */
+  private Stream<RequiredLog> streamSeatlessLogs(GroupView view, GroupView.Responder source) {
+    return Stream.ofNullable(source.report().history())
+        .flatMap(history ->
+            listLogHolders(view).stream()
+                .filter(holder -> !hasSeatInOwnLog(holder) && !lostMembers.contains(holder.name()))
+                .filter(holder -> holder.report().hasHistory(history))
+                .map(holder ->
+                    new RequiredLog(holder.name(), history, holder.report().lastPosition())));
   }
 
   private static List<GroupView.Responder> listLogHolders(GroupView view) {

@@ -17,6 +17,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
@@ -107,12 +108,15 @@ public sealed interface AdminAction {
    *
    * @param hasCheckedSlots whether the sender has ruled out a move that the log's format cannot
    *     detect. Release 0.1.0 omits it.
+   * @param requiredLogs null from earlier builds
    */
-  record ForceRecover(boolean acceptDataLoss, boolean hasCheckedSlots) implements AdminAction {
+  record ForceRecover(
+      boolean acceptDataLoss, boolean hasCheckedSlots, @Nullable List<RequiredLog> requiredLogs)
+      implements AdminAction {
     @Override
     public RequestResult applyTo(Replica replica) {
       return acceptDataLoss
-          ? replica.forceRecover()
+          ? replica.forceRecover(requiredLogs == null ? List.of() : requiredLogs)
           : RequestResult.reject("accept_data_loss must be true");
     }
   }

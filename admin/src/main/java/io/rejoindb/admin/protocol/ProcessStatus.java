@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots null from a witness, and from release 0.1.0
  * @param corruptLog null unless the volume's data has replaced corrupt data, and from earlier
  *     builds
+ * @param foreignVolume null unless a refused volume's owner is known, and from earlier builds
  */
 public record ProcessStatus(
     MemberName name,
@@ -31,7 +32,8 @@ public record ProcessStatus(
     @Nullable ResourceUsage usage,
     @Nullable ProcessConfiguration configuration,
     @Nullable SlotsReport slots,
-    @Nullable SetAsideLog corruptLog) {
+    @Nullable SetAsideLog corruptLog,
+    @Nullable ForeignVolume foreignVolume) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,

@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.status.GroupStatus;
-import io.rejoindb.admin.status.GroupView;
-import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.Problem;
 import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.io.IOException;
@@ -25,9 +31,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,7 +45,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code force-recover} waits for, and when {@code status} advises it. */
 class ForcedRecoveryTest {
@@ -157,37 +162,93 @@ class ForcedRecoveryTest {
 
   @Test
   void waitsForARefusedVolumeOfAWitness() {
-    assertThat(findWaitForRefusingWitness("").orElseThrow())
-        .endsWith("or stop orders-witness-0 to recover without it");
+    FakeProcess witness = refuseVolumeOfWitness(null);
+    assertNotForced("--lost-member orders-witness-0 to recover without it");
+
+    witness.foreignVolume = new ForeignVolume(cluster.config.getClusterId(), GROUP, null);
+    assertNotForced("orders-witness-0 refuses and does not offer");
+    assertThat(recoverGroup("orders-witness-0")).contains("serves a new history");
   }
 
   @Test
-  @ExpectedToFail("The status has no field for the owner of a refused volume")
   void doesNotWaitForAVolumeThatBelongsToAWitness() {
-    assertThat(findWaitForRefusingWitness("the volume belongs to witness orders-witness-1"))
-        .isEmpty();
+    refuseVolumeOfWitness(new ForeignVolume(cluster.config.getClusterId(), null, null));
+
+    assertThat(recoverGroup()).contains("serves a new history");
   }
 
-  private Optional<String> findWaitForRefusingWitness(String detail) {
-    MemberName name = new MemberName("orders-witness-0");
-    ProcessStatus status =
-        new ProcessStatus(
-            name,
-            ProcessStatus.State.REFUSED,
-            detail,
-            List.of(),
-            null,
-            null,
-            null,
-            null,
-            null,
-            null);
-    GroupView view =
-        new GroupView(
-            GROUP,
-            cluster.client.observeGroup(GROUP).layout(),
-            List.of(Observation.ofStatus(getMember(0).address, status)));
-    return new DonorWait(GROUP, Set.of()).findUnofferedVolume(List.of(view));
+  @Test
+  void doesNotWaitForAVolumeOfAnotherCluster() {
+    refuseVolumeOfWitness(new ForeignVolume(new ClusterId(new UUID(1, 1)), GROUP, null));
+
+    assertThat(recoverGroup()).contains("serves a new history");
+  }
+
+  @Test
+  void waitsForAStoppedWitness() {
+    wipeMembers(2, 3, 4);
+    cluster.stopProcess("orders-witness-0");
+
+    assertNotForced("for orders-witness-0 to show the attached volume");
+    assertThat(recoverGroup("orders-witness-0")).contains("serves a new history");
+  }
+
+  @ParameterizedTest(name = "offered up to {0}, set aside up to {1}")
+  @CsvSource({"7, 100001, true", "7, , true", "7, 100000, false", "100001, 100001, false"})
+  void waitsForASetAsideLogOnADonorIfItMayBeTheLatest(
+      long offeredIndex, Long setAsideIndex, boolean isAwaited) {
+    History history = getMember(0).history;
+    var setAside =
+        new ProcessStatus.SetAsideLog(
+            history.id(), setAsideIndex == null ? null : createPosition(setAsideIndex), true);
+    var logs = new ForeignVolume.Logs(history, createPosition(offeredIndex), setAside);
+    FakeProcess donor =
+        refuseVolumeOfWitness(new ForeignVolume(cluster.config.getClusterId(), GROUP, logs));
+    donor.offer = new VolumeOffer(getMember(2).name, true);
+
+    if (isAwaited) {
+      assertNotForced("set-aside data that orders-witness-0 refuses");
+    }
+    assertThat(isAwaited ? recoverGroup("orders-witness-0") : recoverGroup())
+        .contains("serves a new history");
+  }
+
+  @Test
+  void requiresTheLaterLogOfAMemberWithoutASeat() {
+    FakeProcess holder = startSeatlessHolder(100_001);
+    wipeMembers(2, 3, 4);
+
+    recoverGroup();
+
+    var expected = new RequiredLog(holder.name, holder.history, createPosition(100_001));
+    assertThat(cluster.sentActions.getLast().action())
+        .isEqualTo(new AdminAction.ForceRecover(true, true, List.of(expected)));
+  }
+
+  private FakeProcess startSeatlessHolder(long lastIndex) {
+    FakeProcess holder = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
+    cluster.readAddresses().put(holder.name, holder.address);
+    holder.history = getMember(0).history;
+    holder.membership = getMember(0).membership;
+    holder.lastIndex = lastIndex;
+    return holder;
+  }
+
+  private static LogPosition createPosition(long index) {
+    return new LogPosition(new Term(1), new LogIndex(index));
+  }
+
+  /** Also wipes a majority of the group. */
+  private FakeProcess refuseVolumeOfWitness(ForeignVolume volume) {
+    wipeMembers(2, 3, 4);
+    FakeProcess witness =
+        cluster.getProcesses(GROUP).stream()
+            .filter(process -> process.kind == MemberKind.WITNESS)
+            .findFirst()
+            .orElseThrow();
+    witness.state = ProcessStatus.State.REFUSED;
+    witness.foreignVolume = volume;
+    return witness;
   }
 
   @ParameterizedTest
@@ -212,7 +273,7 @@ class ForcedRecoveryTest {
   @Test
   void keepsWaitingForAPossibleDonorThatRestarts() throws IOException {
     FakeProcess donor = restartGroupBesideAnother();
-    DonorWait donorWait = new DonorWait(GROUP, Set.of());
+    DonorWait donorWait = new DonorWait(cluster.config.getClusterId(), GROUP, Set.of());
     donor.state = ProcessStatus.State.WAITING_FOR_LOCK;
     assertThat(donorWait.findAwaitedDonors(cluster.client.observeOtherGroups(GROUP))).isPresent();
 
@@ -243,11 +304,7 @@ class ForcedRecoveryTest {
 
   @Test
   void asksAnEmptyMemberToCopyTheOnlyLogIfThatEndsBeforeItsSeat() {
-    FakeProcess holder = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
-    cluster.readAddresses().put(holder.name, holder.address);
-    holder.history = getMember(0).history;
-    holder.membership = getMember(0).membership;
-    holder.lastIndex = 7;
+    startSeatlessHolder(7);
     wipeMembers(0, 1, 2, 3, 4);
     List<MemberName> recipients = new ArrayList<>();
     cluster.acceptsAction = sent -> !recipients.add(sent.target());

@@ -87,6 +87,7 @@ class GroupAnalysisTest {
             null,
             null,
             null,
+            null,
             null);
     List<Observation> observations =
         Stream.concat(

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.rejoin.Announcer;
@@ -89,7 +90,7 @@ public final class Coordinator {
         && RecoveryConditions.findDamageObstacle(evidence) == null;
   }
 
-  public RequestResult forceRecover() {
+  public RequestResult forceRecover(List<RequiredLog> requiredLogs) {
     if (!log.hasStore()) {
       return RequestResult.reject(
           state.getName()
@@ -101,7 +102,7 @@ public final class Coordinator {
     Evidence evidence = gatherEvidence();
     return evidence == null
         ? RequestResult.reject(state.getName() + " has no log to recover from")
-        : forcedRecovery.start(evidence);
+        : forcedRecovery.start(evidence, requiredLogs);
   }
 
   public void onPromise(Peer peer, Term term, Message.Promise promise) {

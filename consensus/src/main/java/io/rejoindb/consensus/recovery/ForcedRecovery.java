@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.replication.ImageFetcher;
@@ -134,7 +135,14 @@ public final class ForcedRecovery {
         : !log.contains(lastPosition) && lastPosition.isAfter(log.getBase());
   }
 
-  RequestResult start(Evidence evidence) {
+  private boolean mayLackEntriesOf(RequiredLog required, History ownHistory) {
+    return ownHistory.equals(required.history())
+        ? required.lastPosition().isAfter(log.getLastPosition())
+        : !ownHistory.isSuccessorOf(required.history())
+            || mayHoldMore(required.history(), required.lastPosition());
+  }
+
+  RequestResult start(Evidence evidence, List<RequiredLog> requiredLogs) {
     if (isActive()) {
       return RequestResult.accept("a forced recovery is in progress");
     }
@@ -152,6 +160,17 @@ public final class ForcedRecovery {
     }
     if (imageFetcher.isBusy()) {
       return RequestResult.reject(state.getName() + " is copying a more up-to-date log");
+    }
+    for (RequiredLog required : requiredLogs) {
+      if (mayLackEntriesOf(required, evidence.getHistory())) {
+        return RequestResult.reject(
+            "%s cannot copy the log on %s, of epoch %d and up to index %s; reconnect that process, start the volume's owner on it, or pass --lost-member %2$s to recover without it"
+                .formatted(
+                    state.getName(),
+                    required.holder(),
+                    required.history().epoch(),
+                    required.lastPosition().index()));
+      }
     }
     RecoveryObstacle obstacle = findTooFewMembers(evidence);
     if (obstacle != null) {

@@ -1,5 +1,6 @@
 package io.rejoindb.server.http;
 
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
@@ -42,6 +43,7 @@ final class NodeInspector {
   }
 
   ProcessStatus getStatus() {
+    ForeignVolume earlierVolume = node.findForeignVolume();
     // All calls are queued before the first wait, so that a witness answers in one pass.
     Map<GroupId, CompletableFuture<ReplicaStatus>> calls = new LinkedHashMap<>();
     node.getGroups().forEach(group -> calls.put(group, node.callCore(group, Replica::getStatus)));
@@ -66,12 +68,9 @@ final class NodeInspector {
         resourceMonitor.findUsage().orElse(null),
         getConfiguration(),
         findSlotsReport(),
-        metricSources
-            .findCorruptLog()
-            .map(log ->
-                new ProcessStatus.SetAsideLog(
-                    log.historyId(), log.lastPosition(), log.restorableHistory() != null))
-            .orElse(null));
+        metricSources.findCorruptLog().map(SetAsideLogs::convertLog).orElse(null),
+        // An offer in the cores needs its volume, although it may start or end during this call.
+        Optional.ofNullable(node.findForeignVolume()).orElse(earlierVolume));
   }
 
   private @Nullable SlotsReport findSlotsReport() {

@@ -2,14 +2,17 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.core.Core;
+import io.rejoindb.server.http.SetAsideLogs;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.ImageServer;
+import io.rejoindb.storage.CorruptLog;
 import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.ImageProvider;
 import io.rejoindb.storage.OfferedLog;
@@ -41,6 +44,7 @@ final class DonorOffer implements ImageProvider {
   private final Node node;
   private final Path directory;
   private final OfferedLog log;
+  private final @Nullable CorruptLog corruptLog;
   private final ImageServer imageServer = ImageServer.createForDonor(this);
   private @Nullable Core core;
   private boolean withdrawn;
@@ -57,6 +61,7 @@ final class DonorOffer implements ImageProvider {
     this.directory = directory;
     try (LocalDisk disk = LocalDisk.lock(directory)) {
       this.log = OfferedLog.read(disk, StorageOptions.DEFAULT);
+      this.corruptLog = DonorVolume.readCorruptLog(disk);
     }
     if (log.state().history() == null) {
       // An offer of the empty log would hide a set-aside one from force-recover.
@@ -66,6 +71,13 @@ final class DonorOffer implements ImageProvider {
 
   VolumeOwner getOwner() {
     return log.owner();
+  }
+
+  ForeignVolume.Logs describeLogs() {
+    return new ForeignVolume.Logs(
+        requireNonNull(log.state().history()),
+        log.range().getLastPosition(),
+        corruptLog == null ? null : SetAsideLogs.convertLog(corruptLog));
   }
 
   /** Starts a donor core, and verifies the volume in the background, which reads all of it. */

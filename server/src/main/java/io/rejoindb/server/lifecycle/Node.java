@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
@@ -64,6 +65,7 @@ final class Node implements NodeHandle {
   private volatile @Nullable RecordService recordService;
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
   private volatile @Nullable String diskFullReason;
+  private volatile @Nullable ForeignVolume foreignVolume;
 
   /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
   Node(ServerOptions options, Signals signals, EventLog eventLog) {
@@ -245,6 +247,15 @@ final class Node implements NodeHandle {
   @Override
   public PeerTransport getConnector() {
     return transport;
+  }
+
+  void setForeignVolume(@Nullable ForeignVolume foreignVolume) {
+    this.foreignVolume = foreignVolume;
+  }
+
+  @Override
+  public @Nullable ForeignVolume findForeignVolume() {
+    return foreignVolume;
   }
 
   void setRecordService(RecordService recordService) {

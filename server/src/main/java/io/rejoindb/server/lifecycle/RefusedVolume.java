@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -42,6 +43,11 @@ final class RefusedVolume implements AutoCloseable {
     this.refusedVersion = readVersion(directory);
     this.latestVersion = refusedVersion;
     this.offer = owner != null && isDataMemberOfCluster(owner) ? createOffer(owner) : null;
+    if (owner != null && !offerInterrupted) {
+      node.setForeignVolume(
+          new ForeignVolume(
+              owner.cluster(), owner.group(), offer == null ? null : offer.describeLogs()));
+    }
     for (GroupId group : node.getGroups()) {
       node.getCoreHost()
           .startRefusedCore(
@@ -88,6 +94,7 @@ final class RefusedVolume implements AutoCloseable {
     if (offer != null) {
       offer.withdraw();
     }
+    node.setForeignVolume(null);
     if (!latestVersion.equals(previousVersion)) {
       return false;
     }
@@ -105,6 +112,7 @@ final class RefusedVolume implements AutoCloseable {
       offer.close();
     }
     node.getCoreHost().stopCores();
+    node.setForeignVolume(null);
   }
 
   private static Optional<DirectoryVersion> readVersion(Path directory) {

@@ -1,6 +1,7 @@
 package io.rejoindb.server.node;
 
 import io.netty.channel.EventLoop;
+import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.LoadedSecrets;
@@ -46,6 +47,8 @@ public interface NodeHandle {
   PeerTransport getConnector();
 
   NodeState getState();
+
+  @Nullable ForeignVolume findForeignVolume();
 
   /** Returns whether the core mostly waits for a CPU. */
   boolean isCpuSaturated();
