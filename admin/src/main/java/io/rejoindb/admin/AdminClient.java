@@ -101,7 +101,7 @@ public final class AdminClient {
     if (addedMembers.isEmpty()) {
       return statuses;
     }
-    var collector = new StatusCollector(config.getLayout(), gateway);
+    StatusCollector collector = createCollector();
     addedMembers.forEach(collector::includeName);
     Iterator<GroupView> extendedViews =
         collector
@@ -150,7 +150,7 @@ public final class AdminClient {
   /** Like {@link #observeGroup}, it works while the configuration lacks an added group. */
   public List<GroupView> observeOtherGroups(GroupId group) {
     ClusterLayout layout = config.getLayout();
-    return new StatusCollector(layout, gateway)
+    return createCollector()
         .observeGroups(layout.getGroups().stream().filter(other -> !other.equals(group)).toList());
   }
 
@@ -224,16 +224,20 @@ public final class AdminClient {
 
   /** Also asks {@code additionalNames}, which neither the layout nor the address file need list. */
   public GroupView observeGroup(GroupId group, List<MemberName> additionalNames) {
-    var collector = new StatusCollector(config.getLayout(), gateway);
+    StatusCollector collector = createCollector();
     additionalNames.forEach(collector::includeName);
     return collector.observeGroups(List.of(group)).getFirst();
   }
 
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
-    List<GroupView> views = new StatusCollector(config.getLayout(), gateway).observeGroups(groups);
+    List<GroupView> views = createCollector().observeGroups(groups);
     LayoutCheck.checkRecipients(config, views);
     return views;
+  }
+
+  private StatusCollector createCollector() {
+    return new StatusCollector(config.getLayout(), gateway, this::fetchAddedMembers);
   }
 
   /** Returns the statistics of the replica that gave {@code target}, which must have an address. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +27,23 @@ import org.jspecify.annotations.Nullable;
 final class StatusCollector {
   private record Target(MemberName name, @Nullable Address address) {}
 
+  /** Bounds the requests of a command that polls one silent group of a large cluster. */
+  private static final int MAX_NAME_SOURCE_GROUP_COUNT = 8;
+
   private final ClusterLayout layout;
   private final ProcessGateway gateway;
+  private final Function<List<GroupView>, List<MemberName>> addedMemberFetcher;
   private final Map<MemberName, @Nullable Address> addresses;
   private final Set<MemberName> includedNames = new HashSet<>();
   private final Map<Target, Observation> observations = new HashMap<>();
 
-  StatusCollector(ClusterLayout layout, ProcessGateway gateway) {
+  StatusCollector(
+      ClusterLayout layout,
+      ProcessGateway gateway,
+      Function<List<GroupView>, List<MemberName>> addedMemberFetcher) {
     this.layout = layout;
     this.gateway = gateway;
+    this.addedMemberFetcher = addedMemberFetcher;
     this.addresses = new LinkedHashMap<MemberName, @Nullable Address>(gateway.readAddresses());
   }
 
@@ -52,6 +61,7 @@ final class StatusCollector {
    */
   List<GroupView> observeGroups(Collection<GroupId> groups) {
     includeRunningSuccessors(observeConfiguredAddresses(groups));
+    includeNamesFromOtherGroups(groups);
     // Only a membership names the replacements whose addresses come from the template.
     observeConfiguredAddresses(groups)
         .forEach(view -> view.getSeats().forEach(seat -> includeName(seat.name())));
@@ -65,15 +75,43 @@ final class StatusCollector {
    * asked, as many as two replacements of every member would use.
    */
   private void includeRunningSuccessors(List<GroupView> views) {
-    List<Target> candidates =
+    includeRunningNames(
         views.stream()
-            .filter(
-                view -> view.observations().stream().allMatch(process -> process.status() == null))
+            .filter(StatusCollector::isSilent)
             .flatMap(view ->
                 IntStream.range(layout.groupSize(), 3 * layout.groupSize())
-                    .mapToObj(index -> layout.getMemberName(view.group(), index)))
-            .map(name -> new Target(name, gateway.findAddress(name).orElse(null)))
+                    .mapToObj(index -> layout.getMemberName(view.group(), index))));
+  }
+
+  /** Gossip names the members of a group that is still silent, whatever their indexes. */
+  private void includeNamesFromOtherGroups(Collection<GroupId> groups) {
+    List<GroupId> silentGroups =
+        observeConfiguredAddresses(groups).stream()
+            .filter(StatusCollector::isSilent)
+            .map(GroupView::group)
+            .filter(group -> !layout.getMembers(group).stream().allMatch(gateway::isListed))
             .toList();
+    if (silentGroups.isEmpty()) {
+      return;
+    }
+    List<GroupId> sourceGroups =
+        Stream.concat(
+                groups.stream(), layout.getGroups().stream().limit(MAX_NAME_SOURCE_GROUP_COUNT))
+            .distinct()
+            .toList();
+    includeRunningSuccessors(observeConfiguredAddresses(sourceGroups));
+    includeRunningNames(
+        addedMemberFetcher.apply(observeConfiguredAddresses(sourceGroups)).stream()
+            .filter(name -> layout.findGroup(name).filter(silentGroups::contains).isPresent()));
+  }
+
+  private static boolean isSilent(GroupView view) {
+    return view.observations().stream().allMatch(process -> process.status() == null);
+  }
+
+  private void includeRunningNames(Stream<MemberName> names) {
+    List<Target> candidates =
+        names.map(name -> new Target(name, gateway.findAddress(name).orElse(null))).toList();
     observeTargets(candidates.stream());
     candidates.stream()
         .filter(target -> requireNonNull(observations.get(target)).status() != null)

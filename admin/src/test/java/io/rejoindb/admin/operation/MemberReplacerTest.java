@@ -7,6 +7,7 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -113,16 +114,30 @@ class MemberReplacerTest {
 
   @Test
   void findsARenamedGroupThroughAProcessWithAnInitialName() throws IOException {
-    assertThat(createRenamedGroup(3).client.getGroupStatus(GROUP).available()).isTrue();
+    assertThat(createRenamedGroup(3, 1).client.getGroupStatus(GROUP).available()).isTrue();
   }
 
   @Test
   void findsARenamedGroupThroughTheAddressTemplateAlone() throws IOException {
-    FakeCluster cluster = createRenamedGroup(3);
+    FakeCluster cluster = createRenamedGroup(3, 1);
 
     cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
 
     assertThat(cluster.client.getGroupStatus(GROUP).available()).isTrue();
+  }
+
+  @Test
+  void findsAGroupWithHighMemberIndexesThroughAnotherGroup() throws IOException {
+    FakeCluster cluster = createRenamedGroup(9, 2);
+    cluster.hasAddressFile = false;
+    cluster.slotUsage =
+        new SlotUsageReport(2, List.of(), List.of(new MemberName("orders-0-9")), null);
+
+    cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
+
+    assertThat(cluster.client.getGroupStatus(GROUP).available()).isTrue();
+    assertThat(cluster.client.observeGroups(cluster.config.getLayout().getGroups()))
+        .allMatch(view -> view.findLeader().isPresent());
   }
 
   @Test
@@ -130,7 +145,7 @@ class MemberReplacerTest {
       value = "Only the member indexes below three times the group size are tried",
       withExceptions = AssertionError.class)
   void findsAGroupWithHighMemberIndexesThroughTheAddressTemplateAlone() throws IOException {
-    FakeCluster cluster = createRenamedGroup(9);
+    FakeCluster cluster = createRenamedGroup(9, 1);
 
     cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
 
@@ -138,9 +153,9 @@ class MemberReplacerTest {
   }
 
   /** Gives every seat to a name that only the template resolves. The former members still run. */
-  private FakeCluster createRenamedGroup(int firstIndex) throws IOException {
+  private FakeCluster createRenamedGroup(int firstIndex, int groupCount) throws IOException {
     FakeCluster cluster =
-        FakeCluster.createHealthy(directory, new ClusterLayout("orders", 1, 3, 0));
+        FakeCluster.createHealthy(directory, new ClusterLayout("orders", groupCount, 3, 0));
     FakeProcess leader = cluster.getProcess("orders-0-0");
     for (int index = 0; index < 3; index++) {
       MemberName newName = new MemberName("orders-0-" + (firstIndex + index));
