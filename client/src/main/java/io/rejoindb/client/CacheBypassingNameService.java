@@ -24,11 +24,19 @@ record CacheBypassingNameService(boolean isCaseSensitive) implements HostResolve
 
   @Override
   public List<InetAddress> lookUpName(String name, long lookupIndex) throws UnknownHostException {
-    return List.of(
-        InetAddress.getAllByName(
-            isCaseSensitive
-                ? name
-                : varyLetterCase(name, selectVariant(name, lookupIndex, System.nanoTime()))));
+    String spelling =
+        isCaseSensitive
+            ? name
+            : varyLetterCase(name, selectVariant(name, lookupIndex, System.nanoTime()));
+    try {
+      return List.of(InetAddress.getAllByName(spelling));
+    } catch (UnknownHostException unknown) {
+      if (lookupIndex > 0 || spelling.equals(name)) {
+        throw unknown;
+      }
+      // The resolver may be case-sensitive. Later lookups then fall back on this result.
+      return List.of(InetAddress.getAllByName(name));
+    }
   }
 
   /**

@@ -58,6 +58,13 @@ class CacheBypassingNameServiceTest {
   }
 
   @Test
+  void firstLookupOfAShortNameSucceedsWithACaseSensitiveResolver() throws IOException {
+    Files.writeString(HOSTS_FILE, "127.0.0.2 storage\n");
+
+    assertThat(new CacheBypassingNameService(false).lookUpName("storage", 0)).hasSize(1);
+  }
+
+  @Test
   void keepsTheSpellingForAHostsFile() throws IOException {
     Files.writeString(HOSTS_FILE, "127.0.0.2 shipments.test\n");
 
