@@ -1,20 +1,20 @@
-# A rollback of all groups to before a move can pass a Java client's watermarks
+# A rollback of all groups to before a move passed a Java client's watermarks
 
-**Found by** reading the code, and reproduced in process.
+**Found by** reading the code, and reproduced on real processes.
 
-**Symptom.** The client's watermark of a move's source did not cover the release. By reading, the rolled-back source then serves its old rows without `ROLLEDBACK`.
+**Symptom.** A client wrote a key at the target of a move. All volumes were restored from before the move, and the source served the old value without `ROLLEDBACK`.
 
-**Cause.** A call is checked only against the watermark of the slot's present owner, which only a successful call to that group refreshed.
+**Cause.** A call was checked only against the watermark of the slot's present owner. A client that started after the move had none.
 
-**Fix.** When a slot's owner changes, the client refreshes the former owner's watermark.
+**Fix.** `RJ.WATERMARK` lists the slots that the leader serves, with their epochs. The client keeps each slot's latest owner, also in saved watermarks.
+A call to another group first reads that group's epoch between two reads of the slot, and gets `ROLLEDBACK` if it is lower. The client also refreshes the watermark of a former owner.
+Disputed slots are not listed, since their resolution can leave an owner with a lower epoch.
 
-**Open.** A client that starts after the move and never uses the source has no watermark of it. Neither has one that finds no leader of an emptied source. Fetching every group's watermark was rejected: each client would connect to all groups, and `CLUSTER SLOTS` omits emptied ones.
+**Failed attempt.** The client held a new owner's calls until the previous owner had passed a probe. After an ordinary move, they timed out while the source had no leader.
 
-**Failed attempt.** When a slot went to a group without a watermark, the client held that group's calls until the slot's previous owner had passed a probe with its watermark.
-After an ordinary move, calls to a healthy target then timed out while the source had no leader (`RejoinClientTest.callInBackoffFollowsANewSlotMap` failed).
-A timeout for the wait only delays the wrong answer: a rolled-back group that starts late looks like a removed one. Nor would it help a client with saved watermarks, which name no slots.
-A fix needs the target to store the source's position at the release, and to pass it on with its own watermark. That changes the move protocol, the rows and `RJ.WATERMARK`, and has not been tried.
+**Rejected.** The target could store the source's position at the release. Its mark would expire after 1,024 leaders, and every new client would then get `ROLLEDBACK`.
 
-**Cost.** One request for each move that a client notices.
+**Cost.** A refresh has about 20 more bytes per range. Calls take one more round trip until the client has a watermark of a slot's new owner, unless the slot comes from its initial owner.
+A forced recovery that leaves a slot with another group in a lower epoch, such as one that loses a claim, gives `ROLLEDBACK` to the clients that saw the higher one. The check needs this release on both leaders.
 
-**Test.** `RejoinClientTest.watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`. `rollbackToAnOwnerWithoutAWatermarkIsDetected` is expected to fail.
+**Tests.** `JavaClientTest.clientThatNeverUsedTheSourceDetectsARollbackToBeforeAMove`, `SlotEpochsTest` and `RejoinClientTest.watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`.

@@ -43,6 +43,10 @@ final class Call<T> implements Request {
   private @Nullable LoadShedder shedder;
 
   private @Nullable GroupRouter router;
+
+  /** Is set if the latest attempt sent this check instead of the command. */
+  private @Nullable EpochCheck epochCheck;
+
   private byte @Nullable [] token;
   private @Nullable Throwable lastFailure;
   private int failedAttemptCount;
@@ -110,6 +114,11 @@ final class Call<T> implements Request {
 
   @Override
   public void encode(ByteBuf out) {
+    epochCheck = router == null || groupId != null ? null : EpochCheck.createIfNeeded(router, slot);
+    if (epochCheck != null) {
+      epochCheck.ownerCheck().encode(out, ClusterIdentity.WATERMARK_REQUEST);
+      return;
+    }
     encodeCommand(out);
     isInFlight = true;
   }
@@ -137,11 +146,18 @@ final class Call<T> implements Request {
 
   @Override
   public @Nullable Reply mergeReply(Reply reply) {
-    return ownerCheck == null ? reply : ownerCheck.mergeReply(reply);
+    OwnerCheck check = epochCheck == null ? ownerCheck : epochCheck.ownerCheck();
+    return check == null ? reply : check.mergeReply(reply);
   }
 
   @Override
   public void onReply(Connection connection, Reply reply) {
+    if (epochCheck != null) {
+      if (!isDone) {
+        onEpochChecked(connection, epochCheck.checkReply(reply));
+      }
+      return;
+    }
     // Whatever is thrown from here on, a write that has run must not end as not applied.
     hasAmbiguousAttempt |=
         !(reply instanceof Reply.SimpleError error) || error.code().equals("UNKNOWNOUTCOME");
@@ -156,6 +172,14 @@ final class Call<T> implements Request {
     if (!isDone) {
       getRouter().onCallSucceeded(connection.address);
       succeed(reply);
+    }
+  }
+
+  private void onEpochChecked(Connection connection, Reply.@Nullable SimpleError error) {
+    if (error == null) {
+      getRouter().route(this);
+    } else {
+      onErrorReply(connection, error);
     }
   }
 
@@ -213,7 +237,7 @@ final class Call<T> implements Request {
   @Override
   public void onConnectionClosed(boolean wasSent, Throwable cause) {
     isInFlight = false;
-    hasAmbiguousAttempt |= wasSent;
+    hasAmbiguousAttempt |= wasSent && epochCheck == null;
     if (!prepareRetry(cause)) {
       return;
     }

@@ -3,7 +3,9 @@ package io.rejoindb.client;
 import io.rejoindb.resp.Reply;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class ClusterIdentity {
   static final byte[][] WATERMARK_REQUEST = Arguments.encodeAll("RJ.WATERMARK");
 
+  /** Separates the history id of a saved watermark from the ranges of {@link #slotEpochs}. */
+  private static final String RANGES_SEPARATOR = "/";
+
+  final SlotEpochs slotEpochs = new SlotEpochs();
+
   private final AtomicReference<@Nullable String> clusterId;
   private final ConcurrentHashMap<Integer, Watermark> watermarks = new ConcurrentHashMap<>();
 
   ClusterIdentity(@Nullable String clusterId, List<Watermark> initialWatermarks) {
     this.clusterId = new AtomicReference<>(clusterId);
-    initialWatermarks.forEach(this::advanceWatermark);
+    for (Watermark saved : initialWatermarks) {
+      String[] parts = saved.historyId().split(RANGES_SEPARATOR, 2);
+      advanceWatermark(saved.withHistoryId(parts[0]));
+      if (parts.length > 1) {
+        slotEpochs.recordRanges(saved.groupId(), SlotEpochs.parseRanges(parts[1]));
+      }
+    }
   }
 
   Optional<String> getClusterId() {
@@ -25,7 +38,14 @@ final class ClusterIdentity {
   }
 
   List<Watermark> getWatermarks() {
+    Map<Integer, StringJoiner> rangesByGroup = slotEpochs.formatRangesByGroup();
     return watermarks.values().stream()
+        .map(watermark -> {
+          StringJoiner ranges = rangesByGroup.get(watermark.groupId());
+          return ranges == null
+              ? watermark
+              : watermark.withHistoryId(watermark.historyId() + RANGES_SEPARATOR + ranges);
+        })
         .sorted(Comparator.comparingInt(Watermark::groupId))
         .toList();
   }
@@ -44,12 +64,17 @@ final class ClusterIdentity {
     }
     List<Reply> fields = Replies.toList(watermarkReply);
     if (fields.get(2) instanceof Reply.Bulk historyId) {
+      int groupId = (int) Replies.toLong(fields.get(1));
       advanceWatermark(
           new Watermark(
-              (int) Replies.toLong(fields.get(1)),
+              groupId,
               historyId.toText(),
               Replies.toLong(fields.get(3)),
               Replies.toLong(fields.get(4))));
+      List<SlotEpochs.EpochRange> ranges = SlotEpochs.findRanges(watermarkReply);
+      if (ranges != null) {
+        slotEpochs.recordRanges(groupId, ranges);
+      }
     }
   }
 

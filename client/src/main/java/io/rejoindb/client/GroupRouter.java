@@ -68,6 +68,14 @@ final class GroupRouter implements LeaderSearch.Listener {
     return ServerAddress.parse(moved.message().substring(moved.message().lastIndexOf(' ') + 1));
   }
 
+  int getGroupId() {
+    return groupId;
+  }
+
+  ClusterIdentity getIdentity() {
+    return context.identity();
+  }
+
   /** Returns why the group has no known leader, or null if it has one. */
   @Nullable Throwable getRoutingFailure() {
     return leader == null ? routingFailure : null;

@@ -4,9 +4,14 @@ package io.rejoindb.client;
  * The highest committed log position that a client has seen in one group. A leader that lacks it
  * has lost acknowledged writes, and answers that client with {@code ROLLEDBACK}.
  *
- * @param historyId opaque text, which from a leader also identifies the last entry
+ * @param historyId opaque text, which from a leader also identifies the last entry and lists the
+ *     slots that the group has acquired
  */
 public record Watermark(int groupId, String historyId, long epoch, long commitIndex) {
+  Watermark withHistoryId(String newHistoryId) {
+    return new Watermark(groupId, newHistoryId, epoch, commitIndex);
+  }
+
   /** Returns the later of the two watermarks, with the later mark of an entry. */
   Watermark merge(Watermark other) {
     if (epoch != other.epoch) {

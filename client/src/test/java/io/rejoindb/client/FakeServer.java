@@ -45,6 +45,9 @@ final class FakeServer implements AutoCloseable {
   volatile long commitIndex = 7;
   volatile String clusterId = "cluster";
 
+  /** The last field of a watermark, or null to reply as an earlier release. */
+  volatile String slotEpochs;
+
   /** While set, data requests and probes get no reply. */
   volatile boolean isSilent;
 
@@ -131,13 +134,7 @@ final class FakeServer implements AutoCloseable {
         sessionRequests.add(request);
         yield request.get(1).equals(clusterId) ? Reply.OK : Reply.error("WRONGCLUSTER another id");
       }
-      case "RJ.WATERMARK" ->
-          Reply.array(
-              Reply.bulk(clusterId),
-              Reply.integer(0),
-              Reply.bulk("history"),
-              Reply.integer(1),
-              Reply.integer(commitIndex));
+      case "RJ.WATERMARK" -> describeWatermark();
       case "RJ.STANDBY" ->
           standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
       case "CLIENT" -> Reply.OK;
@@ -153,6 +150,21 @@ final class FakeServer implements AutoCloseable {
         yield isSilent ? null : equals(leader) ? Reply.integer(1) : createRedirect();
       }
     };
+  }
+
+  private Reply describeWatermark() {
+    List<Reply> fields =
+        new ArrayList<>(
+            List.of(
+                Reply.bulk(clusterId),
+                Reply.integer(groupId),
+                Reply.bulk("history"),
+                Reply.integer(1),
+                Reply.integer(commitIndex)));
+    if (slotEpochs != null) {
+      fields.add(Reply.bulk(slotEpochs));
+    }
+    return Reply.array(fields);
   }
 
   private Reply createRedirect() {

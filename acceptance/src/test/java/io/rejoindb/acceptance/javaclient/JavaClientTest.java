@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.client.ChangeFeed;
@@ -116,14 +117,7 @@ class JavaClientTest {
   @Test
   void watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten() throws Exception {
     LocalCluster cluster = clusters.start(1, 0);
-    cluster.killAll();
-    Map<MemberName, Path> copies = new HashMap<>();
-    for (MemberName member : cluster.getLocalNames()) {
-      Path volume = cluster.getVolumes().getVolume(member);
-      copies.put(member, cluster.getVolumes().copyIdleVolume(member, volume));
-    }
-    cluster.startAll();
-    cluster.waitUntilHealthy();
+    Map<MemberName, Path> copies = copyStoppedVolumes(cluster);
     RejoinClient client = clusters.connect(cluster);
     IntStream.range(0, 50).forEach(_ -> client.execute(Commands.increment("counter", 1)));
     String cursor = client.openFeed(ChangeFeed.Start.NOW).getCursor();
@@ -131,18 +125,42 @@ class JavaClientTest {
         "the watermark",
         () -> client.getWatermarks().stream().anyMatch(seen -> seen.commitIndex() >= 50));
 
-    cluster.killAll();
-    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
-      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
-    }
-    cluster.startAll();
-    cluster.waitUntilHealthy();
+    restartOnCopies(cluster, copies);
     RejoinClient other = clusters.connect(cluster);
     IntStream.range(0, 200).forEach(_ -> other.execute(Commands.increment("other", 1)));
 
     assertRejected(client, Commands.get("counter"), "ROLLEDBACK");
     assertThatThrownBy(() -> other.resumeFeed(cursor).poll(LocalCluster.TIMEOUT))
         .hasMessageContaining("CURSORINVALID");
+  }
+
+  @Test
+  void clientThatNeverUsedTheSourceDetectsARollbackToBeforeAMove() throws Exception {
+    LocalCluster cluster = clusters.start(2, 0);
+    clusters.connect(cluster).execute(Commands.set("{b}moved", "old"));
+    Map<MemberName, Path> copies = copyStoppedVolumes(cluster);
+    Cli.assertSucceeds(
+        "move-slots", "--config=" + cluster.getConfig().getFile(), "--slots=3000-3999", "--to=1");
+    RejoinClient client = clusters.connect(cluster);
+    client.execute(Commands.set("{b}moved", "new"));
+    Conditions.waitUntil("the watermark", () -> !client.getWatermarks().isEmpty());
+    RejoinClient restarted =
+        clusters.closeLater(
+            createBuilder(cluster)
+                .timeout(LocalCluster.TIMEOUT)
+                .watermarks(client.getWatermarks())
+                .build());
+
+    restartOnCopies(cluster, copies);
+
+    assertRejected(restarted, Commands.get("{b}moved"), "ROLLEDBACK");
+    assertRejected(restarted, Commands.set("{b}moved", "later"), "ROLLEDBACK");
+    assertRejected(client, Commands.get("{b}moved"), "ROLLEDBACK");
+    assertThat(
+            clusters
+                .connect(cluster)
+                .execute(Commands.compareAndSet("{b}moved", encode("old"), encode("other"))))
+        .isTrue();
   }
 
   @Test
@@ -175,6 +193,28 @@ class JavaClientTest {
     assertThat(clusters.connect(cluster).execute(Commands.increment("counter", 1))).isOne();
     assertHandshakeFails(createBuilder(cluster).tls(otherAuthority.caFile()), "PKIX");
     assertHandshakeFails(createBuilder(cluster).seeds("localhost:" + port), "localhost");
+  }
+
+  private static Map<MemberName, Path> copyStoppedVolumes(LocalCluster cluster) throws Exception {
+    cluster.killAll();
+    Map<MemberName, Path> copies = new HashMap<>();
+    for (MemberName member : cluster.getLocalNames()) {
+      Path volume = cluster.getVolumes().getVolume(member);
+      copies.put(member, cluster.getVolumes().copyIdleVolume(member, volume));
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    return copies;
+  }
+
+  private static void restartOnCopies(LocalCluster cluster, Map<MemberName, Path> copies)
+      throws Exception {
+    cluster.killAll();
+    for (Map.Entry<MemberName, Path> copy : copies.entrySet()) {
+      cluster.getVolumes().attachVolume(copy.getKey(), copy.getValue());
+    }
+    cluster.startAll();
+    cluster.waitUntilHealthy();
   }
 
   private static void checkStrings(RejoinClient client) {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -172,6 +173,7 @@ final class ProposalWindow {
     private final Proposal proposal;
     private final long lastVersion;
     private final Timeline timeline = keyspace.getTimeline();
+    private final SlotOwnership ownership = keyspace.getOwnership();
 
     Callback(Proposal proposal, long lastVersion) {
       this.lastVersion = lastVersion;
@@ -181,6 +183,7 @@ final class ProposalWindow {
     @Override
     public void onCommitted(LogPosition position) {
       context.committedTimeline().set(timeline);
+      context.committedOwnership().set(ownership);
       proposal.reportResult(WriteResult.COMMITTED);
       context
           .writerLoop()

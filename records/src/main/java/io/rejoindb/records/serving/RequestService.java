@@ -2,6 +2,9 @@ package io.rejoindb.records.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.OwnershipCache;
@@ -11,10 +14,12 @@ import io.rejoindb.records.store.RowStore;
 import io.rejoindb.records.store.SnapshotPin;
 import io.rejoindb.records.store.StoreException;
 import io.rejoindb.records.store.StoreLease;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +97,7 @@ public final class RequestService {
                 applySignal,
                 new OwnershipCache(),
                 new AtomicReference<>(),
+                new AtomicReference<>(),
                 writerLoop,
                 workers,
                 onFailure),
@@ -144,6 +150,25 @@ public final class RequestService {
     }
     SessionTimeline ended = latestTimeline;
     return ended != null && ended.historyId.equals(historyId) ? ended.committed.get() : null;
+  }
+
+  /** Returns the committed, confirmed and undisputed ranges, or none unless this replica serves. */
+  public List<SlotAssignment> listServedRanges() {
+    ActiveSession current = activeSession;
+    SlotOwnership ownership = current == null ? null : current.context.committedOwnership().get();
+    if (current == null || ownership == null || ownership.needsConfirmation()) {
+      return List.of();
+    }
+    SlotSet disputed = current.executor.getDisputedSlots();
+    return ownership.assignments().stream()
+        .filter(SlotAssignment::isOwned)
+        .flatMap(owned ->
+            disputed.isEmpty()
+                ? Stream.of(owned)
+                : new SlotSet(List.of(owned.slots()))
+                    .subtract(disputed).ranges().stream()
+                        .map(range -> new SlotAssignment(range, owned.epoch(), null)))
+        .toList();
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

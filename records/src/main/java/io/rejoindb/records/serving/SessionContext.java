@@ -1,5 +1,6 @@
 package io.rejoindb.records.serving;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.Timeline;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What the parts of one serving session get from their host. Any thread may use it.
  *
  * @param committedTimeline covers every acknowledged write; null until the writer has started
+ * @param committedOwnership that of the last committed entry; null until the writer has started
  */
 record SessionContext(
     ServingSession session,
@@ -23,6 +25,7 @@ record SessionContext(
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
     AtomicReference<@Nullable Timeline> committedTimeline,
+    AtomicReference<@Nullable SlotOwnership> committedOwnership,
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {

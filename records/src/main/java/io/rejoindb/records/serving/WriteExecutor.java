@@ -109,6 +109,7 @@ final class WriteExecutor {
       writerListener.accept(started);
       started.publishOwnership();
       handle = started;
+      context.committedOwnership().set(state.keyspace().getOwnership());
     }
     requestPass();
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The commands with which a client checks whom it talks to, and learns who leads next. */
@@ -100,13 +102,31 @@ final class SessionCommands {
   private static Exchange executeWatermark(ClientState client) {
     FrontendContext context = client.context;
     ClientWatermark seen = client.sessionCheck.findWatermark();
+    boolean includesRanges = client.acceptsGroupRedirects;
     return Exchange.ofOrderedReply(() ->
         client.hasForwardedRequest && context.requests().findTimeline() == null
             ? CompletableFuture.completedFuture(FORWARDED_ERROR)
-            : context
-                .replica()
-                .fetchWatermark()
-                .thenApply(watermark -> toReply(context, watermark, seen)));
+            : fetchWatermarkReply(context, seen, includesRanges));
+  }
+
+  /** Reads the ranges first, so that the position covers their acquisition. */
+  private static CompletableFuture<Reply> fetchWatermarkReply(
+      FrontendContext context, @Nullable ClientWatermark seen, boolean includesRanges) {
+    List<Reply> rangeFields = includesRanges ? List.of(formatServedRanges(context)) : List.of();
+    return context
+        .replica()
+        .fetchWatermark()
+        .thenApply(watermark ->
+            Reply.array(
+                Stream.concat(streamPositionFields(context, watermark, seen), rangeFields.stream())
+                    .toList()));
+  }
+
+  private static Reply formatServedRanges(FrontendContext context) {
+    return Reply.bulk(
+        context.requests().listServedRanges().stream()
+            .map(range -> range.slots() + ":" + range.epoch())
+            .collect(Collectors.joining(",")));
   }
 
   /**
@@ -122,9 +142,9 @@ final class SessionCommands {
     return historyId + (mark.isPresent() ? "." + mark.writerId() + "." + mark.number() : "");
   }
 
-  private static Reply toReply(
+  private static Stream<Reply> streamPositionFields(
       FrontendContext context, Optional<Watermark> watermark, @Nullable ClientWatermark seen) {
-    return Reply.array(
+    return Stream.of(
         Reply.bulk(context.clusterId().toString()),
         Reply.integer(context.topology().getOwnGroup().value()),
         watermark
