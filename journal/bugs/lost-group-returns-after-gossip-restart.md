@@ -11,6 +11,6 @@ A view replaces them [unless it is older](old-view-erases-stored-claims.md), and
 Saving whole views was rejected: their addresses and leaders would override the configured ones after a cold start.
 
 **Cost.** One file, and one gossip message in peer protocol 3. The hint of a claimant that is lost in turn now survives a cold start, so the returned group needs `--resolve-disputes --lost-group`.
-A replica that crashes within a second of the view may not have saved it. A leader on an earlier build gets no stored claims, and still serves.
+A replica starts the write when the view arrives, and loses it in a crash before its end. A leader on an earlier build gets no stored claims, and still serves.
 
 **Test.** `StoredClaimsTest`.

@@ -13,6 +13,6 @@ Its leader publishes above their version, which removes a claim that a rollback 
 **Cost.** Every replica rewrites `slot-claims` after each new view of a group in that file. A lost claim remains a hint for up to a second after it reaches the rolled-back leader.
 A leader on an earlier build gets no stored claims, so there the hint remains until the group has an upgraded leader or passes its former term.
 
-**Limit.** Versions do not order two views across a rollback of the claimant if its leader met neither the earlier view nor stored claims. A replica that is paused for all that time can still relay the higher version. This was not reproduced.
+**Limit.** Versions do not order two views across a rollback of the claimant if its leader met neither the earlier view nor stored claims. A replica that is paused for all that time can still relay the higher version. This was not reproduced on real processes; `StoredClaimsTest.viewFromBeforeARollbackDoesNotReplaceALaterClaim` is expected to fail.
 
 **Tests.** `StoredClaimsTest.viewFromBeforeTheClaimNeitherReplacesNorHidesIt` and `storesTheVersionOfTheLatestViewWithTheSameClaims`. `viewReplacesTheStoredClaimEvenWithALowerVersion` covers the rollback.

@@ -12,4 +12,4 @@ A leader can repeat only the claims that it has read from its volume or received
 
 **Cost.** A claim that a rollback has lost is withdrawn up to 1 s after the replay.
 
-**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`.
+**Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`. `replayingLeaderKeepsAClaimThatItHasNotReceived` is expected to fail.

@@ -187,6 +187,11 @@ public final class Gossip implements OutsideWatermarks {
     }
 
     @Override
+    public long getNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
     public void schedule(Duration delay, Runnable task) {
       if (!coreLoop.isShuttingDown()) {
         coreLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);

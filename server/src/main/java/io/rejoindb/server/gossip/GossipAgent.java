@@ -78,7 +78,7 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Dials the neighbors. */
   public void start() {
     isStarting = true;
-    topology.getGossipContact().recordStart();
+    topology.getGossipContact().recordStart(host::getNanos);
     host.schedule(STARTUP_PERIOD, () -> isStarting = false);
     updateNeighbors();
     host.schedule(TICK_INTERVAL, this::runTick);
@@ -133,6 +133,7 @@ public final class GossipAgent implements OutsideWatermarks {
   public void close() {
     publishStatus();
     isClosed = true;
+    topology.getGossipContact().recordStop();
     outboundLinks.forEach(OutboundLink::close);
     fallbackLinks.closeLinks();
     flood.closeLinks();
@@ -160,6 +161,12 @@ public final class GossipAgent implements OutsideWatermarks {
         : claimsFile.saveEntries(topology.listStoredClaims());
   }
 
+  private void saveStoredClaimsIfIdle() {
+    if (claimsFile != null && !claimsFile.isSaving()) {
+      saveStoredClaims();
+    }
+  }
+
   private void openLink(GossipLink link) {
     acceptLink(link);
     flood.addLink(link);
@@ -178,6 +185,9 @@ public final class GossipAgent implements OutsideWatermarks {
       case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
+    }
+    if (message instanceof Views || message instanceof Claims) {
+      saveStoredClaimsIfIdle();
     }
   }
 
@@ -201,10 +211,8 @@ public final class GossipAgent implements OutsideWatermarks {
             name ->
                 topology.findAddress(name).filter(_ -> !name.equals(topology.getSelf().name())));
     memberNameStore.saveChanges();
-    if (claimsFile != null && !claimsFile.isSaving()) {
-      saveStoredClaims();
-    }
-    topology.getGossipContact().recordTick();
+    saveStoredClaimsIfIdle();
+    topology.getGossipContact().recordTick(host.getNanos());
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();

@@ -18,6 +18,11 @@ public interface GossipHost {
    */
   void connect(MemberName name, Address address, Consumer<@Nullable GossipLink> onFinished);
 
+  /** Returns a monotonic time, which may be constant if the host never pauses. Thread-safe. */
+  default long getNanos() {
+    return 0;
+  }
+
   /** A leader has published a view of {@code group}, which this process's layout lacks. */
   default void onUnknownGroup(GroupId group) {}
 }

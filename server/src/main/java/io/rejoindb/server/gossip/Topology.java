@@ -138,15 +138,15 @@ public final class Topology {
   }
 
   /**
-   * Returns whether {@link #getSlotMap} may lack moves of any age: the first views are still due,
-   * or this replica is in contact with neither a gossip peer nor a leader.
+   * Returns whether {@link #getSlotMap} may lack moves of any age: the first views after a start or
+   * a pause are still due, or this replica is in contact with neither a gossip peer nor a leader.
    */
   public boolean isSlotMapUnconfirmed() {
     boolean isIsolated = gossipContact.isSilent() && coreLeader == null;
     boolean awaitsViews =
         gossipContact.isBeforeFirstTick()
             && layout.getGroups().stream().anyMatch(group -> findView(group) == null);
-    return (isIsolated || awaitsViews) && listGroups().size() > 1;
+    return (isIsolated || awaitsViews || gossipContact.isResuming()) && listGroups().size() > 1;
   }
 
   GossipContact getGossipContact() {

@@ -3,13 +3,14 @@ package io.rejoindb.server.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.LeaderHint;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -87,16 +88,48 @@ class GossipContactTest {
     assertThat(isUnconfirmedAfter(60)).isTrue();
   }
 
+  @Test
+  void withholdsTheMapAfterAPauseUntilTheViewsCanHaveArrived() {
+    startCluster(2);
+    assertThat(isUnconfirmedAfter(10)).isFalse();
+
+    replicas.getFirst().pauseDuration = Duration.ofSeconds(5);
+
+    assertThat(isUnconfirmedAfter(0)).isTrue();
+    assertThat(isUnconfirmedAfter(1)).isTrue();
+    assertThat(isUnconfirmedAfter(1)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an isolation is noticed only by a timeout",
+      withExceptions = AssertionError.class)
+  void withholdsTheMapFromTheStartOfAnIsolation() {
+    startCluster(2);
+    network.advanceTime(Duration.ofSeconds(10));
+    replicas.getFirst().partitionId = 1;
+
+    assertThat(isUnconfirmedAfter(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a leader publishes a move", withExceptions = AssertionError.class)
+  void mapOfAColdStartHasAMoveBetweenGroupsWithoutLeaders() {
+    startCluster(3);
+    ManualNetwork.Replica target = replicas.getLast();
+    target.agent.onOwnershipChanged(
+        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ofRange(6000, 6000), 1, null));
+
+    assertThat(
+            isUnconfirmedAfter(5)
+                || topology.getSlotMap().getOwner(6000).equals(target.topology.getOwnGroup()))
+        .isTrue();
+  }
+
   private void startCluster(int groupCount) {
     ClusterLayout layout = new ClusterLayout("orders", groupCount, 3, 0);
     network = new ManualNetwork(layout);
-    replicas =
-        layout.getAllProcesses().stream()
-            .map(name ->
-                network.startReplica(
-                    new MemberAddress(name, GossipCluster.getAddress(name)),
-                    other -> Optional.of(GossipCluster.getAddress(other))))
-            .toList();
+    replicas = network.startAllReplicas();
     topology = replicas.getFirst().topology;
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -33,6 +34,15 @@ final class ManualNetwork {
     replicas.put(self, replica);
     replica.agent.start();
     return replica;
+  }
+
+  List<Replica> startAllReplicas() {
+    return layout.getAllProcesses().stream()
+        .map(name ->
+            startReplica(
+                new MemberAddress(name, GossipCluster.getAddress(name)),
+                other -> Optional.of(GossipCluster.getAddress(other))))
+        .toList();
   }
 
   void advanceTime(Duration duration) {
@@ -58,9 +68,17 @@ final class ManualNetwork {
     /** Messages between replicas with different values are dropped. */
     int partitionId;
 
+    /** The time that has passed on this replica's clock while it ran no task. */
+    Duration pauseDuration = Duration.ZERO;
+
     private Replica(MemberAddress self, MemberDirectory directory) {
       topology = new Topology(layout, self.name(), self.address(), directory);
       agent = new GossipAgent(topology, this, new SplittableRandom(1), () -> status);
+    }
+
+    @Override
+    public long getNanos() {
+      return time.plus(pauseDuration).toNanos();
     }
 
     @Override

@@ -15,11 +15,13 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 has claimed slots of the lost group 1, and every process has restarted since. */
 class StoredClaimsTest {
@@ -149,6 +151,51 @@ class StoredClaimsTest {
     assertFirstViewKeepsClaim();
     cluster.getMember(CLAIMANT).gossip.onOwnershipChanged(SlotOwnership.createInitial(List.of()));
     waitForHints(List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restarted-claimant-withdraws-claims.md",
+      withExceptions = AssertionError.class)
+  void replayingLeaderKeepsAClaimThatItHasNotReceived() {
+    cluster.startAll();
+    cluster.getMember(CLAIMANT).topology.setCurrentOwnershipCheck(() -> false);
+    cluster.getMember(CLAIMANT).startLeading(3, 1);
+    Topology topology = cluster.getMember(VOLUME_OWNER).topology;
+    await().until(() -> topology.findView(CLAIM.owner()) != null);
+
+    topology.mergeStoredClaims(StoredClaimsFile.readEntries(disk).getFirst());
+
+    assertThat(topology.listOwnerHints()).containsExactly(CLAIM);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-view-erases-stored-claims.md",
+      withExceptions = AssertionError.class)
+  void viewFromBeforeARollbackDoesNotReplaceALaterClaim() {
+    cluster.startAll();
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+    GroupView viewBeforeRollback = createView(9, List.of());
+
+    topology.mergeView(createView(2, List.of(CLAIM)));
+    topology.mergeView(viewBeforeRollback);
+
+    assertThat(topology.listOwnerHints()).containsExactly(CLAIM);
+  }
+
+  @Test
+  void savesAClaimWithoutWaitingForATick() {
+    ManualNetwork network = new ManualNetwork(cluster.layout);
+    List<ManualNetwork.Replica> replicas = network.startAllReplicas();
+    network.advanceTime(Duration.ofSeconds(10));
+    replicas.getLast().agent.attachClaimsFile(new StoredClaimsFile(disk, Runnable::run));
+    List<StoredClaims> entries = List.of(new StoredClaims(CLAIM.owner(), 7, List.of(CLAIM)));
+
+    replicas.getFirst().agent.mergeStoredClaims(entries);
+    network.advanceTime(Duration.ofMillis(100));
+
+    assertThat(StoredClaimsFile.readEntries(disk)).isEqualTo(entries);
   }
 
   private void assertFirstViewKeepsClaim() {
