@@ -337,6 +337,39 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aBackupWaitsWhileAnotherGroupRetainsTheNewerRowsOfDisputedSlots() throws Exception {
+    startCluster(3, Cli.getLauncher());
+    GroupId target = new GroupId(1);
+    // The recovered claimant would yield to a target that had answered its claim.
+    cluster.kill(cluster.getLayout().getMembers(target));
+    cluster.kill(cluster.getLayout().getMembers(new GroupId(2)));
+    Cli.assertSucceeds(
+        "claim-slots",
+        configOption,
+        "--group=0",
+        "--lost-group=1",
+        "--lost-group=2",
+        "--orphaned-slots=" + cluster.getLayout().getInitialSlots(new GroupId(2)).getFirst());
+    cluster.start(cluster.getLayout().getMembers(target));
+    cluster.waitUntil(target, status -> status.voterCount() == cluster.getLayout().groupSize());
+    Cli.assertSucceeds("remove-group", configOption, "--group=2");
+    MemberName survivor = killLeader(GROUP);
+    Cli.assertSucceeds("move-slots", configOption, "--slots=12000-12099", "--to=1");
+    forceRecovery(target, killLeader(target), "--lost-member=" + survivor);
+    forceRecovery(GROUP, survivor);
+    cluster.waitUntil(target, status -> status.voterCount() == cluster.getLayout().groupSize());
+    forceRecovery(target, killLeader(target));
+
+    try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
+      backup.waitForOutput("slots 12000-12099 and the end of their dispute");
+      Cli.assertSucceeds("claim-slots", configOption, "--group=0", "--resolve-disputes");
+      Cli.assertSucceeds("claim-slots", configOption, "--group=1", "--orphaned-slots=12000-12099");
+
+      assertThat(backup.waitForExit().exitCode()).isZero();
+    }
+  }
+
+  @Test
   void aBackupSkipsASourceWhoseVolumeIsStalled() throws Exception {
     SyncFaults syncs = new SyncFaults(clusters.createDirectory());
     startCluster(1, syncs.getLauncher());
@@ -749,7 +782,8 @@ class RestoreCompletenessTest {
   }
 
   /** Recovers {@code group} from the volume of {@code survivor}, which is stopped. */
-  private void forceRecovery(GroupId group, MemberName survivor) throws Exception {
+  private void forceRecovery(GroupId group, MemberName survivor, String... options)
+      throws Exception {
     List<MemberName> members = cluster.getLayout().getMembers(group);
     List<MemberName> lostMembers = members.stream().filter(name -> !name.equals(survivor)).toList();
     cluster.kill(lostMembers);
@@ -758,7 +792,11 @@ class RestoreCompletenessTest {
     }
     cluster.start(members);
     cluster.waitUntil(group, status -> status.advice().contains("force-recover"));
-    Cli.assertSucceeds("force-recover", configOption, "--group=" + group, "--accept-data-loss");
+    Cli.assertSucceeds(
+        Stream.concat(
+                Stream.of("force-recover", configOption, "--group=" + group, "--accept-data-loss"),
+                Stream.of(options))
+            .toArray());
   }
 
   /** Returns the number of fields of all keys, which must be few. */
@@ -804,6 +842,14 @@ class RestoreCompletenessTest {
     var _ =
         ClusterBackup.createBackup(
             admin, backups, new ClusterBackup.Options(1, 1L << 30, LocalCluster.TIMEOUT, progress));
+  }
+
+  /** Returns the killed member, whose log has every committed entry of {@code group}. */
+  private MemberName killLeader(GroupId group) throws Exception {
+    MemberName leader = cluster.waitForLeader(group);
+    cluster.kill(List.of(leader));
+    cluster.waitForLeader(group);
+    return leader;
   }
 
   /** Returns the member that a first backup takes as its source. */

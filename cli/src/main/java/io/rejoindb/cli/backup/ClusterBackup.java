@@ -24,6 +24,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -149,7 +150,11 @@ public final class ClusterBackup {
               PortableSettings.copyFrom(config).literals(),
               startedAt,
               List.copyOf(copies.values()));
-      SlotSet movedSlots = SlotCoverage.compute(manifest.getOwnershipByGroup()).getInexactSlots();
+      SlotSet disputedSlots = readDisputedSlots(manifest);
+      SlotSet movedSlots =
+          SlotCoverage.compute(manifest.getOwnershipByGroup())
+              .getInexactSlots()
+              .union(disputedSlots);
       List<GroupId> omittedGroups =
           config.getLayout().getGroups().stream()
               .filter(group -> !copies.containsKey(group))
@@ -175,8 +180,28 @@ public final class ClusterBackup {
       }
       pendingGroups = involvedGroups;
       earlierMovedSlots = movedSlots;
-      deadline.waitForRetry("exactly one owner of slots " + movedSlots);
+      deadline.waitForRetry(
+          "exactly one owner of slots "
+              + movedSlots
+              + (disputedSlots.isEmpty() ? "" : " and the end of their dispute"));
     }
+  }
+
+  /** Returns the slots whose owner's copy may have older rows than another group retains. */
+  private SlotSet readDisputedSlots(BackupManifest manifest) throws IOException {
+    SlotSet disputedSlots = SlotSet.EMPTY;
+    for (GroupBackup copy : manifest.groups()) {
+      SlotOwnership ownership = manifest.getOwnership(copy);
+      if (ownership.revision() > 0) {
+        String directory =
+            BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, copy.group());
+        disputedSlots =
+            disputedSlots.union(
+                LoggedState.readDisputedSlots(repository.getDisk(), directory)
+                    .intersect(ownership.getOwnedSlots()));
+      }
+    }
+    return disputedSlots;
   }
 
   /** Returns whether one of {@code omittedGroups} may own slots, which its copy then must show. */

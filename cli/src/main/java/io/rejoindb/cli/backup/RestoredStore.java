@@ -185,6 +185,12 @@ public final class RestoredStore implements AutoCloseable {
           OwnershipRows.readOwnership(snapshot, point.manifest().layout().getInitialSlots(group))
               .getOwnedSlots();
       timeMillis = time == null ? LoggedState.readClockMillis(snapshot) : time.toEpochMilli();
+      SlotSet disputedSlots = LoggedState.readDisputedSlots(snapshot).intersect(ownedSlots);
+      if (!disputedSlots.isEmpty()) {
+        throw new AdminException(
+            "slots %s are disputed in this state of group %s, and another group may have newer rows; choose a backup or a time outside the dispute"
+                .formatted(disputedSlots, group));
+      }
     }
     SlotSet expectedSlots = point.readOwnership(group).getOwnedSlots();
     if (gap != null && !(ownedSlots.isEmpty() && expectedSlots.isEmpty())) {

@@ -21,6 +21,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.keyspace.DisputeRow;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
@@ -216,6 +217,17 @@ final class ArchivedCluster implements AutoCloseable {
       ownership = updated;
       commitEntry(seconds, keyspace -> keyspace.setOwnership(updated, SlotSet.ALL));
       archiveAt(seconds);
+    }
+
+    /** Commits a confirmation that keeps {@code slots} as disputed. */
+    void storeDispute(SlotSet slots, double seconds) throws IOException {
+      ownership = ownership.withNeedsConfirmation(false);
+      commitEntry(
+          seconds,
+          keyspace -> {
+            keyspace.setOwnership(ownership, slots);
+            DisputeRow.createRow(slots, ownership).writeRow(keyspace);
+          });
     }
 
     private RocksStateStore createStore() throws IOException {

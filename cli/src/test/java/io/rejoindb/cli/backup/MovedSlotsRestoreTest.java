@@ -69,6 +69,32 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
+  void aTimeIsRefusedWhileTheOnlyOwnerDisputesItsSlots() throws IOException {
+    cluster.getGroup(0).storeDispute(MOVED_SLOTS, 5);
+    cluster.getGroup(0).storeDispute(SlotSet.EMPTY, 8);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("3000-3999 are disputed");
+    assertThat(exportGroups(7, 1)).isEmpty();
+    assertThat(exportGroups(4)).contains("{b}moved");
+    assertThat(exportGroups(9)).contains("{b}moved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-holds-disputed-rows.md",
+      withExceptions = AssertionError.class)
+  void theArchiverReportsAGapWhileTheOnlyOwnerDisputesItsSlots() throws IOException {
+    cluster.getGroup(0).storeDispute(MOVED_SLOTS, 5);
+    archiveAllGroups(10);
+    ArchiveCoverage coverage = new ArchiveCoverage(backups, System::nanoTime);
+
+    coverage.recordBackup(RestorePoint.select(backups, null).manifest());
+
+    assertThat(coverage.isExact()).isFalse();
+  }
+
+  @Test
   void aLongMoveIsRefusedOnlyForItsGroups() throws IOException {
     moveSlots(8);
 

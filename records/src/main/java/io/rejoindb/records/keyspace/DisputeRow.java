@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row with the slots that a confirmation has kept although another group may have newer rows.
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 public final class DisputeRow {
   public static final DisputeRow EMPTY = new DisputeRow(List.of());
 
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'd'));
+  static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'd'));
 
   /** The group owned {@code slots} in {@code rowEpoch} when it last served them. */
   private record Dispute(SlotSet slots, long rowEpoch) {
@@ -54,7 +55,10 @@ public final class DisputeRow {
   }
 
   static DisputeRow readRow(RowReader rows) {
-    byte[] row = rows.getValue(KEY);
+    return decodeRow(rows.getValue(KEY));
+  }
+
+  static DisputeRow decodeRow(byte @Nullable [] row) {
     return row == null
         ? EMPTY
         : new DisputeRow(Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(Dispute::read)));

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.records.store.EntryPayload;
@@ -58,6 +59,16 @@ public final class LoggedState {
   public static @Nullable SlotOwnership findOwnership(LocalDisk disk, String directory)
       throws IOException {
     return decodeOwnership(RocksStoreFactory.readRow(disk, directory, OwnershipRows.CONTENT_KEY));
+  }
+
+  /** Returns the slots of the {@link DisputeRow}, of which another group may have newer rows. */
+  public static SlotSet readDisputedSlots(RowReader rows) {
+    return DisputeRow.readRow(rows).getSlots();
+  }
+
+  public static SlotSet readDisputedSlots(LocalDisk disk, String directory) throws IOException {
+    return DisputeRow.decodeRow(RocksStoreFactory.readRow(disk, directory, DisputeRow.KEY))
+        .getSlots();
   }
 
   private static @Nullable SlotOwnership decodeOwnership(byte @Nullable [] row) {
