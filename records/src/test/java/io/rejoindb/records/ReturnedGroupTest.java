@@ -228,6 +228,57 @@ class ReturnedGroupTest {
     assertThat(third.call("GET {t}")).contains("NOTAPPLIED another group also owns");
   }
 
+  @ParameterizedTest(name = "the other owner is down: {0}")
+  @ValueSource(booleans = {false, true})
+  void newLeaderHoldsSlotsThatTheOtherOwnerHasReported(boolean isOtherOwnerDown) {
+    confirmSlotsWithoutTheirClaimant();
+    if (isOtherOwnerDown) {
+      first.replica.service.stopServing();
+    }
+
+    third.rollBack(third.replica.log.size());
+
+    assertThat(third.call("SET {t} stale")).contains("NOTAPPLIED another group also owns");
+  }
+
+  @Test
+  void newLeaderServesSlotsWhoseDisputeEndedWithoutALeader() {
+    confirmSlotsWithoutTheirClaimant();
+    int disputedEntryCount = third.replica.log.size();
+    cluster.<RequestResult>awaitResult(
+        callback -> first.mover.resolveDisputes(List.of(lost.id), callback));
+    first.publishHints();
+
+    third.rollBack(disputedEntryCount);
+    assertThat(third.call("SET {t} later")).isEqualTo("OK");
+
+    first.replica.service.stopServing();
+    third.replica.restartSession();
+    assertThat(third.call("GET {t}")).isEqualTo("later");
+  }
+
+  @Test
+  void firstLeaderOfAReturnedClaimantAsksTheOtherOwnerBeforeItServes() {
+    createUnreportedDispute();
+    first.publishHints();
+
+    third.replica.restartSession();
+
+    assertThat(third.call("SET {t} stale")).contains("NOTAPPLIED another group also owns");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-leader-forgets-reported-dispute.md",
+      withExceptions = AssertionError.class)
+  void returnedClaimantHoldsSlotsWhoseOtherOwnerHasNeverAnswered() {
+    createUnreportedDispute();
+    first.publishHints();
+    first.replica.service.stopServing();
+
+    assertThat(third.call("GET {t}")).contains("NOTAPPLIED another group also owns");
+  }
+
   @Test
   void resolutionEndsADisputeThatTheLostGroupHadReported() {
     confirmSlotsWithoutTheirClaimant();
@@ -237,6 +288,8 @@ class ReturnedGroupTest {
         cluster.awaitResult(
             callback -> first.mover.resolveDisputes(List.of(lost.id, third.id), callback));
     assertThat(result.accepted()).isTrue();
+    assertThat(first.call("GET {t}")).isEqualTo("confirmed");
+    first.replica.restartSession();
     assertThat(first.call("GET {t}")).isEqualTo("confirmed");
   }
 
@@ -368,7 +421,7 @@ class ReturnedGroupTest {
   }
 
   /** No hint of the claim survives, so the claim and the confirmation start the same generation. */
-  private void confirmSlotsWithoutTheirClaimant() {
+  private void createUnreportedDispute() {
     cluster.isolateGroups(lost);
     assertThat(third.claimSlots(SLOTS, lost.id).accepted()).isTrue();
     cluster.isolateGroups(lost, third);
@@ -376,6 +429,10 @@ class ReturnedGroupTest {
     assertThat(first.claimSlots(SlotSet.EMPTY, lost.id, third.id).accepted()).isTrue();
     first.call("SET {t} confirmed");
     cluster.isolateGroups(lost);
+  }
+
+  private void confirmSlotsWithoutTheirClaimant() {
+    createUnreportedDispute();
     first.publishHints();
     third.publishHints();
     cluster.runFor(Duration.ofSeconds(3));
@@ -444,6 +501,17 @@ class ReturnedGroupTest {
   }
 
   @Test
+  void versionsOfAReturnedGroupExceedThoseOfALostClaimThatItKnewOnlyFromAHint() {
+    cluster.isolateGroups(lost);
+    third.claimSlots(SLOTS, lost.id);
+    cluster.messages.clear();
+    cluster.isolateGroups();
+    third.publishHints();
+
+    assertVersionsRiseWhenTheClaimIsLost();
+  }
+
+  @Test
   void versionsExceedThoseThatALostLogIssuedDuringADispute() {
     first.moveSlots(SteppedCluster.getSlotOfTag("s"), lost);
     int entryCount = lost.replica.log.size();
@@ -475,6 +543,10 @@ class ReturnedGroupTest {
       cluster.runFor(Duration.ofSeconds(3));
       lost.rollBack(lost.replica.log.size()); // The raised version must be in the log.
     }
+    assertVersionsRiseWhenTheClaimIsLost();
+  }
+
+  private void assertVersionsRiseWhenTheClaimIsLost() {
     third.call("SET {t} claimed");
     long lostVersion = Long.parseLong(third.call("RJ.VERSION {t}"));
     third.forceRecover(emptyEntryCount);

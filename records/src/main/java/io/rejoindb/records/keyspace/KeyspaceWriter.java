@@ -5,6 +5,7 @@ import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.store.EntryAnnotation;
@@ -17,6 +18,7 @@ import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private boolean startsHistory;
   private DisputeRow initialDisputeRow = DisputeRow.EMPTY;
+  private Map<GroupId, SlotSet> initialReportedDisputes = Map.of();
   private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
   private Timeline timeline = new Timeline(List.of(), EntryMark.NONE);
@@ -69,6 +72,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     isMigrating = LegacyFormat.isMigrating(overlay);
     timeline = Timeline.read(overlay);
     initialDisputeRow = DisputeRow.readRow(overlay);
+    initialReportedDisputes = ReportedDisputeRow.readRow(overlay);
     tokens.startSession();
   }
 
@@ -166,6 +170,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Returns the row as of the start of the session, which needs it before any task runs. */
   public DisputeRow getInitialDisputeRow() {
     return initialDisputeRow;
+  }
+
+  /** Returns the {@link ReportedDisputeRow} as of the start of the session. */
+  public Map<GroupId, SlotSet> getInitialReportedDisputes() {
+    return initialReportedDisputes;
   }
 
   /** Returns the ownership in the open entry. */

@@ -40,8 +40,20 @@ final class DisputeMonitor {
   /** The groups above whose versions this group has continued during the present dispute. */
   private final Set<GroupId> exceededGroups = new TreeSet<>();
 
+  private final InheritedDisputes inheritedDisputes;
+
+  /** The slots that a new leader holds until its first request to their other owner has ended. */
+  private final Map<GroupId, BitSet> unpolledSlotsByGroup = new TreeMap<>();
+
+  private boolean isFirstUpdate;
+
+  /** The highest version that another owner has announced in its confirmation, or 0. */
+  private long announcedVersion;
+
   DisputeMonitor(MoveContext context) {
     this.context = context;
+    inheritedDisputes = new InheritedDisputes(context);
+    isFirstUpdate = !context.writer.getKeyspace().startsHistory();
     storedDisputes = new StoredDisputes(context, this::updateDisputes);
   }
 
@@ -55,11 +67,39 @@ final class DisputeMonitor {
   /** Must be called after each change of the committed ownership or of the hints. */
   void updateDisputes() {
     SlotOwnership own = context.getCommittedOwnership();
-    BitSet disputed = new BitSet();
+    boolean isSessionStart = isFirstUpdate;
+    isFirstUpdate = false;
     hintedSlotsByGroup.clear();
     if (own.needsConfirmation()) {
       return;
     }
+    BitSet outranked = compareHints(own, isSessionStart);
+    reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
+    reportedSlotsByGroup.forEach((group, reported) -> reported.and(hintedSlotsByGroup.get(group)));
+    unpolledSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
+    SlotSet disputed =
+        unpolledSlotsByGroup.values().stream()
+            .map(SlotSet::ofBits)
+            .reduce(SlotSet.ofBits(outranked), SlotSet::union)
+            .union(inheritedDisputes.logDisputes(reportedSlotsByGroup))
+            .union(storedDisputes.getSlots().intersect(own.getOwnedSlots()));
+    if (announcedVersion > 0 && !disputed.containsAll(context.writer.getDisputedSlots())) {
+      raiseVersions(announcedVersion);
+      announcedVersion = 0;
+    }
+    context.writer.setDisputedSlots(disputed);
+    schedulePolls(unpolledSlotsByGroup.keySet(), 0);
+    schedulePolls(
+        inheritedDisputes.slotsByGroup.keySet(), isSessionStart ? 0 : CHECK_INTERVAL_NANOS);
+    schedulePolls(hintedSlotsByGroup.keySet(), CHECK_INTERVAL_NANOS);
+    storedDisputes.scheduleSurvey();
+  }
+
+  /**
+   * Records the hints that overlap {@code own}, and returns the slots with a higher epoch there.
+   */
+  private BitSet compareHints(SlotOwnership own, boolean isSessionStart) {
+    BitSet disputed = new BitSet();
     for (SlotClaim hint : context.listOwnerHints()) {
       for (int slot = hint.slots().first(); slot <= hint.slots().last(); slot++) {
         if (!own.ownsSlot(slot)
@@ -68,23 +108,42 @@ final class DisputeMonitor {
         }
         hintedSlotsByGroup.computeIfAbsent(hint.owner(), _ -> new BitSet()).set(slot);
         // The last view of a removed group stays in gossip for as long as any process runs.
-        if (hint.epoch() > own.getEpoch(slot) && !context.port.isRemoved(hint.owner())) {
+        if (context.port.isRemoved(hint.owner())) {
+          continue;
+        }
+        if (hint.epoch() > own.getEpoch(slot)) {
           disputed.set(slot);
+        } else if (isSessionStart && maySkipEachOther(hint.epoch(), own.getEpoch(slot))) {
+          unpolledSlotsByGroup.computeIfAbsent(hint.owner(), _ -> new BitSet()).set(slot);
         }
       }
     }
-    reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
-    hintedSlotsByGroup.forEach((group, hinted) -> {
-      BitSet reported = reportedSlotsByGroup.computeIfAbsent(group, _ -> new BitSet());
-      reported.and(hinted);
-      disputed.or(reported);
+    return disputed;
+  }
+
+  /** Two owners that have each been given slots without the other can start the same generation. */
+  private static boolean maySkipEachOther(long epoch, long otherEpoch) {
+    long generation = SlotAssignment.getGeneration(epoch);
+    return generation > 0 && generation == SlotAssignment.getGeneration(otherEpoch);
+  }
+
+  private void schedulePolls(Set<GroupId> groups, long delayNanos) {
+    for (GroupId group : groups) {
       if (polledGroups.add(group)) {
-        context.writer.scheduleTask(CHECK_INTERVAL_NANOS, () -> pollGroup(group));
+        context.writer.scheduleTask(delayNanos, () -> pollGroup(group));
       }
-    });
-    context.writer.setDisputedSlots(
-        SlotSet.ofBits(disputed).union(storedDisputes.getSlots().intersect(own.getOwnedSlots())));
-    storedDisputes.scheduleSurvey();
+    }
+  }
+
+  /**
+   * Takes the survey of a recovered {@code sender}. If it has lost its claim, the dispute ends
+   * without a report, and only its announced version exceeds those of the lost writes.
+   */
+  void recordConfirmation(MoveReply.Report sender) {
+    if (hintedSlotsByGroup.containsKey(sender.group())
+        && !context.writer.getDisputedSlots().isEmpty()) {
+      announcedVersion = Math.max(announcedVersion, sender.lastVersion());
+    }
   }
 
   /**
@@ -94,6 +153,7 @@ final class DisputeMonitor {
    */
   SlotSet addReports(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
     reportedSlotsByGroup.clear();
+    inheritedDisputes.slotsByGroup.clear();
     storedDisputes.storeSlots(keyspace, reports);
     SlotSet disputed = storedDisputes.getSlots();
     context.writer.setDisputedSlots(disputed);
@@ -110,11 +170,14 @@ final class DisputeMonitor {
   /** Discards the last reports of {@code lostGroups}. One that returns reports again. */
   void removeReports(List<GroupId> lostGroups) {
     lostGroups.forEach(reportedSlotsByGroup::remove);
+    lostGroups.forEach(inheritedDisputes.slotsByGroup::remove);
+    lostGroups.forEach(unpolledSlotsByGroup::remove);
     updateDisputes();
   }
 
   private void pollGroup(GroupId group) {
-    if (!hintedSlotsByGroup.containsKey(group)) {
+    if (!hintedSlotsByGroup.containsKey(group)
+        && !inheritedDisputes.slotsByGroup.containsKey(group)) {
       polledGroups.remove(group);
       exceededGroups.remove(group);
       return;
@@ -128,21 +191,23 @@ final class DisputeMonitor {
             BitSet duplicated =
                 findDuplicatedSlots(initial, context.getCommittedOwnership(), report.ownership());
             reportedSlotsByGroup.put(group, duplicated);
+            inheritedDisputes.slotsByGroup.computeIfPresent(
+                group, (_, slots) -> slots.intersect(SlotSet.ofBits(duplicated)));
             if (!duplicated.isEmpty() && exceededGroups.add(group)) {
-              raiseVersions(report.lastVersion());
+              raiseVersions(report.lastVersion() + VERSION_GAP);
             }
           }
+          unpolledSlotsByGroup.remove(group);
           polledGroups.remove(group);
           updateDisputes();
         });
   }
 
   /**
-   * This group serves the slots again if a forced recovery loses the other owner's claim. The gap
-   * above {@code otherVersion} covers that owner's writes until then.
+   * This group serves the slots again if a forced recovery loses the other owner's claim, so {@code
+   * version} must cover that owner's writes until then.
    */
-  private void raiseVersions(long otherVersion) {
-    long version = otherVersion + VERSION_GAP;
+  private void raiseVersions(long version) {
     context
         .writer
         .openQueue()

@@ -142,6 +142,7 @@ final class MoveSession {
     if (sender.ownership().needsConfirmation()) {
       AnnouncedVersionRow.raiseVersion(keyspace, sender.lastVersion());
       ImportSteps.discardImportsOfEarlierHistories(keyspace, sender);
+      disputeMonitor.recordConfirmation(sender);
       if (confirmer != null) {
         confirmer.addReport(sender);
       }

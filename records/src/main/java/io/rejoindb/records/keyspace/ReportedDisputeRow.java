@@ -1,0 +1,56 @@
+package io.rejoindb.records.keyspace;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.store.OwnershipRows;
+import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.store.RowKey;
+import io.rejoindb.records.store.RowReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The row with this group's slots that other groups have reported as their own. Earlier builds
+ * ignore it. Only a task may write it.
+ */
+public final class ReportedDisputeRow {
+  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'e'));
+
+  private ReportedDisputeRow() {}
+
+  static Map<GroupId, SlotSet> readRow(RowReader rows) {
+    byte[] row = rows.getValue(KEY);
+    Map<GroupId, SlotSet> slotsByGroup = new TreeMap<>();
+    if (row != null) {
+      Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(ReportedDisputeRow::readEntry))
+          .forEach(entry -> slotsByGroup.put(entry.getKey(), entry.getValue()));
+    }
+    return slotsByGroup;
+  }
+
+  public static void writeRow(KeyspaceWriter keyspace, Map<GroupId, SlotSet> slotsByGroup) {
+    if (slotsByGroup.isEmpty()) {
+      keyspace.overlay.deleteRow(KEY);
+    } else {
+      keyspace.overlay.putRow(
+          KEY,
+          Encoder.encode(
+              List.copyOf(slotsByGroup.entrySet()),
+              (out, entries) -> out.writeList(entries, ReportedDisputeRow::writeEntry)));
+    }
+  }
+
+  private static Map.Entry<GroupId, SlotSet> readEntry(Decoder in) {
+    return Map.entry(
+        new GroupId(in.readInt()), new SlotSet(in.readList(OwnershipRows::decodeRange)));
+  }
+
+  private static void writeEntry(Encoder out, Map.Entry<GroupId, SlotSet> entry) {
+    out.writeInt(entry.getKey().value());
+    out.writeList(entry.getValue().ranges(), OwnershipRows::encodeRange);
+  }
+}
